@@ -79,13 +79,14 @@ def test_with_jdbc(bank: Bank, proxy: Proxy) -> None:  # noqa: F811
 
 
 def test_with_spring(bank: Bank, proxy: Proxy) -> None:  # noqa: F811
-    written = ["an inner transaction", "a repeat with none"]
+    written = ["an inner transaction", "a read of another unit", "a repeat with none"]
     answers = dict.fromkeys(written, "COMMITTED") | {
         "rows that the outer session sees in it": "1",
         "a manual flush mode": "1",
         "connections of a view that begins with JDBC": "1",
         "a view that moves to another thread": "1",
         "a keyed method's level": "serializable",
+        "a lock through Hibernate": "0",
         "the cached balance meanwhile": "0",
     }
     errors = {
@@ -98,7 +99,8 @@ def test_with_spring(bank: Bank, proxy: Proxy) -> None:  # noqa: F811
         "a level after the join": "another isolation level",
         "a checked exception": "FAILED: java.io.IOException",
         "an exception that is allowed": "FAILED: java.io.IOException",
-        "a completion that is undone": "FAILED: the handler returned, but",
+        "a failed future": "FAILED: java.io.IOException",
+        "an undone completion": "FAILED: the handler returned, but",
         "a stop": "FAILED",
         "a lost answer": "may yet commit",
     }

@@ -55,6 +55,7 @@ def test_a_result_is_awaited_at_any_depth_and_is_dropped_if_it_cannot_be_read() 
             () => ({row: {get then() { throw new Error("no such field"); }}}),
             () => strict,
             () => [revoked.proxy, fails()],
+            () => new (class { sql = "DELETE"; execute() {} toOperationNode() {} })(),
         ];
         for (const test of results) {
             const rehearsal = new gavel.Worker({handlers: {test}}).rehearse(gavel.testAttempt());
@@ -62,4 +63,4 @@ def test_a_result_is_awaited_at_any_depth_and_is_dropped_if_it_cannot_be_read() 
         }
         await sleep(1);
     """
-    assert run(program) == ["Error", "PermanentFailure", *["succeeded"] * 3, "Error"]
+    assert run(program) == ["Error", "PermanentFailure", *["succeeded"] * 3, "Error", "PermanentFailure"]

@@ -6,13 +6,14 @@
   <description>A client and a worker for Gavel</description>
 
   <properties>
-    <!-- Generated code refuses an older runtime than its protoc, so this is not the newest. -->
-    <protoc.version>4.33.2</protoc.version>
+    <!-- Code from 4.x refuses an older runtime, such as one that MySQL's driver brings. This runs on 3.25 and on 4.x, as gRPC's does. -->
+    <protoc.version>3.25.8</protoc.version>
   </properties>
 
   <dependencies>
+    <dependency><groupId>io.grpc</groupId><artifactId>grpc-core</artifactId></dependency>
     <dependency><groupId>io.grpc</groupId><artifactId>grpc-netty-shaded</artifactId></dependency>
-    <dependency><groupId>com.google.protobuf</groupId><artifactId>protobuf-java</artifactId></dependency>
+    <dependency><groupId>com.google.protobuf</groupId><artifactId>protobuf-java</artifactId><version>${protoc.version}</version></dependency>
     <dependency><groupId>tools.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
     <dependency><groupId>org.junit.jupiter</groupId><artifactId>junit-jupiter</artifactId><scope>test</scope></dependency>
   </dependencies>

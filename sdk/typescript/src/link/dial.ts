@@ -1,11 +1,11 @@
 /** Opens an HTTP/2 connection to whichever of a name's addresses answers first. */
 
-import { lookup } from "node:dns/promises";
 import { once } from "node:events";
 import http2 from "node:http2";
 import net from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import tls from "node:tls";
+import { hostsOf } from "./names.js";
 
 /** Every gateway's certificate has this name, whatever its address. */
 const SERVER_NAME = "replica.gavel.internal";
@@ -20,10 +20,8 @@ export async function dial(
   authorities: string[] | undefined,
   signal: AbortSignal,
 ): Promise<http2.ClientHttp2Session> {
-  const colon = address.lastIndexOf(":");
-  const port = Number(address.slice(colon + 1));
-  const hosts = shuffled(await lookup(address.slice(0, colon).replace(/^\[|\]$/g, ""), { all: true }));
-  const racers = hosts.map(({ address: host }) => ({ host, control: new AbortController() }));
+  const port = Number(address.slice(address.lastIndexOf(":") + 1));
+  const racers = shuffled(await hostsOf(address)).map((host) => ({ host, control: new AbortController() }));
   const stopAllBut = (winner?: AbortController) => {
     for (const { control } of racers) if (control !== winner) control.abort();
   };

@@ -1,6 +1,7 @@
 /** A worker's session: when it claims, reports and leaves. It runs on a thread of its own. See docs/reference/protocol/workers.md. */
 
 import { Link, type Participant } from "../link/link.js";
+import { lookUpAhead } from "../link/names.js";
 import type * as pb from "../pb.js";
 import { at, now } from "../time.js";
 import { Claimant } from "./claimant.js";
@@ -73,6 +74,8 @@ export class Session implements Participant {
     this.#dispatches.isInvited = welcome.invitesToEndAttempts;
     this.#claim();
     if (!this.#heartbeats) this.#keepLease();
+    const { endpoints, fixedEndpoints } = this.settings.connection;
+    void lookUpAhead([...endpoints, ...(fixedEndpoints ? [] : welcome.addresses)]);
   }
 
   onMessage(message: pb.Reply["body"]): void {

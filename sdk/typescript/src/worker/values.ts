@@ -92,6 +92,7 @@ function signOf(value: object, place: Place): string | undefined {
   if (types.isPromise(value) && !isFulfilled(value)) return "an object with a promise that was not awaited";
   if (place === Place.Instance) return undefined;
 
+  if (isQuery(value)) return "a query, which was not executed";
   if (isError(value)) return `an error that was not thrown: ${value.message}`;
   if (place === Place.Data) return undefined;
 
@@ -104,6 +105,12 @@ function signOf(value: object, place: Place): string | undefined {
   if (isObservable(value)) return "an observable, to which nothing subscribes";
   if (Object.prototype.toString.call(value) === "[object Iterator Helper]") return "an iterator, which nothing runs";
   return undefined;
+}
+
+/** Kysely's or TypeORM's. Those of Knex, Drizzle, Prisma and Mongoose have a `then`, and so are run. */
+function isQuery(value: object): boolean {
+  const has = (method: string) => method in value && typeof Reflect.get(value, method) === "function";
+  return has("execute") && (has("toOperationNode") || has("getQueryAndParameters"));
 }
 
 /** Such as NestJS's HTTP client returns. RxJS uses the symbol if some library has defined it. */

@@ -3,7 +3,6 @@
 import { randomBytes } from "node:crypto";
 import { existsSync } from "node:fs";
 import { hostname } from "node:os";
-import { join } from "node:path";
 import { Worker as Thread } from "node:worker_threads";
 import { errorOf, GavelError, Replaced } from "../errors.js";
 import { type ConnectionOptions, settingsOf } from "../link/settings.js";
@@ -11,7 +10,7 @@ import { checkedText } from "../wire.js";
 import type { Attempt, Handler, Hook } from "./attempt.js";
 import { runAttempt } from "./endings.js";
 import { Executor, type Log } from "./executor.js";
-import { folder } from "./folder.cjs";
+import { threadFile } from "./folder.cjs";
 import {
   type Exit,
   HAND_BACK_WITHIN,
@@ -25,6 +24,7 @@ import {
 const SIGNALS = ["SIGINT", "SIGTERM"] as const;
 /** A terminal sends Ctrl-C to the whole group, and `npm` passes it on as well. That is one signal, and not two. */
 const SAME_SIGNAL_WITHIN = 50;
+const PRELOAD = /(?<=^|\s)(-r|--require|--import|--(experimental-)?loader)(=|\s+)("(\\.|[^"\\])*"|\S+)/g;
 const MOST_SLOTS = 10_000;
 const MOST_QUEUES = 1024;
 /** How long `run` waits for handlers that it has had to abandon. */
@@ -108,7 +108,11 @@ export class Worker {
     if (this.#thread) throw new Error("a worker runs only once");
     if (this.#isShutDown) return;
     // The program's own flags, such as --input-type, may not suit this module.
-    const thread = new Thread(threadFile(), { workerData: this.#settings, execArgv: [] });
+    const thread = new Thread(checkedThreadFile(), {
+      workerData: this.#settings,
+      execArgv: [],
+      env: threadEnvironment(),
+    });
     this.#thread = thread;
     const showTurn = setInterval(() => Atomics.add(this.#settings.loopTurns, 0, 1), LOOP_CHECK_EVERY / 2);
     const ignoreSignals = this.#listenForSignals();
@@ -181,9 +185,14 @@ export class Worker {
   }
 }
 
-function threadFile(): string {
-  const file = folder && join(folder, "thread.js");
-  if (file && existsSync(file)) return file;
+/** What the program preloads, such as an agent that opens a port, must not run again. Yarn's Plug'n'Play finds the modules. */
+function threadEnvironment(): NodeJS.ProcessEnv {
+  const options = process.env.NODE_OPTIONS?.replace(PRELOAD, (option) => (option.includes(".pnp.") ? option : ""));
+  return { ...process.env, NODE_OPTIONS: options ?? "" };
+}
+
+function checkedThreadFile(): string {
+  if (threadFile && existsSync(threadFile)) return threadFile;
   throw new Error('a worker needs the files of its package; tell your bundler that "gavel-sdk" is external');
 }
 

@@ -37,7 +37,7 @@ public final class Client implements AutoCloseable {
     link = new Link(settings);
     unanswered = new Unanswered();
     mapper = settings.mapper;
-    encoder = new Encoder(mapper);
+    encoder = Encoder.adopt(mapper);
     results = new Results(mapper);
     deadlineMs = Wire.millis("deadline", settings.deadline);
   }

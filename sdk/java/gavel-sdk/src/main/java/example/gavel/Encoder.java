@@ -21,11 +21,29 @@ import tools.jackson.databind.type.CollectionType;
 
 /** Turns a payload or a result into bytes: the same for the same value, and never without its contents. */
 final class Encoder {
+  private static volatile Encoder latest;
+
+  /** The application's own. */
+  final JsonMapper given;
   final JsonMapper strict;
 
   /** The modules have the last word. */
   Encoder(JsonMapper given, JacksonModule... modules) {
+    this.given = given;
     strict = given.rebuild().addModules(modules).addModule(new SimpleModule("gavel-values").setSerializerModifier(new Rules())).build();
+  }
+
+  /** For a client's or a worker's payloads. */
+  static Encoder adopt(JsonMapper mapper) {
+    Encoder last = latest;
+    Encoder encoder = last != null && last.given == mapper ? last : new Encoder(mapper);
+    latest = encoder;
+    return encoder;
+  }
+
+  static Encoder latest() {
+    Encoder last = latest;
+    return last == null ? Usual.ENCODER : last;
   }
 
   /** Throws a {@link RefusedException} for what cannot be encoded. */
@@ -41,6 +59,11 @@ final class Encoder {
       // Jackson wraps only what a member throws, and not what the value itself does.
       throw new RefusedException("invalid", "a payload cannot be encoded: " + e.getMessage(), null, e);
     }
+  }
+
+  /** It is made only if a spec comes before any client. */
+  private static final class Usual {
+    static final Encoder ENCODER = new Encoder(JsonMapper.shared());
   }
 
   private static final class Rules extends ValueSerializerModifier {

@@ -23,7 +23,7 @@ final class Handlers {
     this.byQueue = Map.copyOf(byQueue);
     this.hooks = List.copyOf(hooks);
     this.mapper = mapper;
-    encoder = new Encoder(mapper);
+    encoder = Encoder.adopt(mapper);
     results = new Results(mapper);
   }
 

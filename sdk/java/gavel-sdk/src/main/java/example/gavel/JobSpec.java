@@ -8,16 +8,16 @@ import java.util.Objects;
 /** A job to enqueue, with the options of docs/guides/jobs.md. Each method gives a changed copy. */
 public final class JobSpec {
   private final Types.JobSpec options;
-  private final Object payload;
+  private final Given payload;
 
-  private JobSpec(Types.JobSpec.Builder options, Object payload) {
+  private JobSpec(Types.JobSpec.Builder options, Given payload) {
     this.options = options.build();
     this.payload = payload;
   }
 
-  /** A payload that is a {@code byte[]} travels as it is, and any other as JSON. */
+  /** A payload that is a {@code byte[]} travels as it is, and any other as JSON. A later change to it is not sent. */
   public static JobSpec of(String queue, Object payload) {
-    return new JobSpec(Types.JobSpec.newBuilder().setQueue(Wire.text("a queue", queue)), payload);
+    return new JobSpec(Types.JobSpec.newBuilder().setQueue(Wire.text("a queue", queue)), new Given(payload));
   }
 
   /** The idempotency key. Without one, each call makes its own. */
@@ -77,7 +77,7 @@ public final class JobSpec {
   }
 
   Types.JobSpec.Builder encode(Encoder encoder) {
-    return options.toBuilder().setPayload(encoder.encode(payload));
+    return options.toBuilder().setPayload(payload.encode(encoder));
   }
 
   /** The wire's numbers have no sign. */
@@ -90,7 +90,7 @@ public final class JobSpec {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof JobSpec job && options.equals(job.options) && Objects.deepEquals(payload, job.payload);
+    return other instanceof JobSpec job && options.equals(job.options) && payload.equals(job.payload);
   }
 
   @Override

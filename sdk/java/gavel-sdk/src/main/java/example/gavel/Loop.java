@@ -18,6 +18,8 @@ final class Loop implements Executor {
   private static final long ORIGIN = System.nanoTime();
 
   private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(1, daemons("gavel-link"));
+  /** Is told, on any thread, that an {@link Error} has lost a step or left one half done. It must need no memory. */
+  private volatile Runnable onBreak = () -> { };
 
   Loop() {
     thread.setRemoveOnCancelPolicy(true);
@@ -46,14 +48,30 @@ final class Loop implements Executor {
     after(0, task);
   }
 
+  void onBreak(Runnable action) {
+    onBreak = action;
+  }
+
+  void noteBreak() {
+    onBreak.run();
+  }
+
   Future<?> after(long millis, Runnable task) {
-    return thread.schedule(() -> {
-      try {
-        task.run();
-      } catch (RuntimeException | Error e) {
-        LOG.log(Level.ERROR, "a step of Gavel's connection failed", e);
-      }
-    }, millis, TimeUnit.MILLISECONDS);
+    try {
+      return thread.schedule(() -> {
+        try {
+          task.run();
+        } catch (RuntimeException | Error e) {
+          if (e instanceof Error) {
+            noteBreak();
+          }
+          LOG.log(Level.ERROR, "a step of Gavel's connection failed", e);
+        }
+      }, millis, TimeUnit.MILLISECONDS);
+    } catch (Error e) {
+      noteBreak();
+      throw e;
+    }
   }
 
   private static ThreadFactory daemons(String name) {

@@ -33,7 +33,9 @@ final class Results {
   private static final Pattern UNDONE_BY_NAME = Pattern.compile(String.join("|",
       "org.reactivestreams.Publisher", "io.reactivex.*(Observable|Single|Maybe|Completable)Source", "io.smallrye.mutiny.Uni",
       "io.vertx.core.Future", "kotlin.Function", "kotlinx.coroutines.(Job|flow.Flow)", "jakarta.persistence.Query",
-      "java.sql.Statement", "java.net.http.HttpRequest(.Builder)?", "org.springframework.*(Rest|Web|Jdbc)Client.\\w+Spec"));
+      "org.jooq.(Query|Batch)", "com.querydsl.core.(Fetchable|dml.DMLClause)",
+      "org.jdbi.v3.core.(statement.SqlStatement|result.ResultIterable)", "java.sql.Statement",
+      "java.net.http.HttpRequest(.Builder)?", "org.springframework.*(Rest|Web|Jdbc)Client.\\w+Spec"));
   private static final ClassValue<Boolean> IS_SPECIAL = new ClassValue<>() {
     @Override
     protected Boolean computeValue(Class<?> type) {

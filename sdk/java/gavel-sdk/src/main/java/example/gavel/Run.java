@@ -89,6 +89,16 @@ final class Run {
   }
 
   private void run() {
+    try {
+      runAndReport();
+    } catch (Error e) {
+      // The handler's own are caught within, so this job's ending may have been lost.
+      crew.loop().noteBreak();
+      throw e;
+    }
+  }
+
+  private void runAndReport() {
     if (!begin()) {
       return;
     }

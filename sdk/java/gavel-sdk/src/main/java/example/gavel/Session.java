@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
 
 /** A worker's session: when it claims, reports and leaves. Everything here runs on the loop, so no handler delays it. */
 final class Session implements Link.Participant {
@@ -28,6 +29,7 @@ final class Session implements Link.Participant {
   /** Once they have, how long the cluster has to hear of it. */
   private static final long HAND_BACK_MS = 5000;
   private static final long WARN_EVERY_MS = 10_000;
+  private static final long RETRY_STOP_NANOS = 100_000_000;
 
   /** Gives why the worker has stopped, or null if it was asked to. A handler that ignores its stop may keep the session longer. */
   final CompletableFuture<GavelException> exit = new CompletableFuture<>();
@@ -40,6 +42,9 @@ final class Session implements Link.Participant {
   private final OpenWorker offer;
   private final List<Ending> unreported = new ArrayList<>();
   private final List<Future<?>> graceTimers = new ArrayList<>();
+  private final GavelException broken =
+      new GavelException("broken", "a step of the worker's own has failed, as when the JVM runs out of memory; start another", null, null);
+  private volatile boolean isBroken;
   private Life life = Life.SERVING;
   /** This stream's cluster lets a worker declare that it ends its own attempts. An older cluster refuses that. */
   private boolean isInvited;
@@ -61,6 +66,14 @@ final class Session implements Link.Participant {
     completer = crew.completer();
     claimant = new Claimant(offer.getClaim().getName());
     docket = new Docket(crew, this::reportSoon);
+    var watchdog = new Thread(this::stopIfBroken, "gavel-watchdog");
+    watchdog.setDaemon(true);
+    watchdog.start();
+    link.loop.onBreak(() -> {
+      isBroken = true;
+      LockSupport.unpark(watchdog);
+    });
+    over.thenRun(() -> LockSupport.unpark(watchdog));
     link.loop.execute(() -> {
       link.join(this);
       keepLease();
@@ -128,6 +141,22 @@ final class Session implements Link.Participant {
   private void limitHandBack() {
     if (isUnwound && handBackTimer == null && docket.runs().isEmpty()) {
       handBackTimer = link.loop.after(HAND_BACK_MS, () -> stop(null));
+    }
+  }
+
+  /** A session that has lost a step could hold its jobs for ever. This tries until there is memory enough to end it. */
+  private void stopIfBroken() {
+    while (!over.isDone()) {
+      if (!isBroken) {
+        LockSupport.park();
+        continue;
+      }
+      try {
+        link.loop.execute(() -> stop(broken));
+      } catch (Error stillFull) {
+        isBroken = true;
+      }
+      LockSupport.parkNanos(RETRY_STOP_NANOS);
     }
   }
 
@@ -261,7 +290,7 @@ final class Session implements Link.Participant {
   }
 
   private void stop(GavelException why) {
-    if (life != Life.OVER) {
+    if (!over.isDone()) {
       life = Life.OVER;
       Loop.cancel(heartbeat);
       graceTimers.forEach(Loop::cancel);

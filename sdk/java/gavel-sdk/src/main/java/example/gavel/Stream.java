@@ -10,10 +10,12 @@ import gavel.v1.Types.Code;
 import gavel.v1.Types.Problem;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.LoadBalancerRegistry;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.internal.PickFirstLoadBalancerProvider;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
@@ -74,6 +76,13 @@ final class Stream extends ClientCall.Listener<byte[]> {
   private long pingedAt = -1;
   private long roundTrip;
   private int emptyFrames;
+
+  static {
+    // A jar that is packed from several keeps one of gRPC's two lists of policies, and may lack the one that dials.
+    if (LoadBalancerRegistry.getDefaultRegistry().getProvider("pick_first") == null) {
+      LoadBalancerRegistry.getDefaultRegistry().register(new PickFirstLoadBalancerProvider());
+    }
+  }
 
   Stream(Link link, String address) {
     this.link = link;

@@ -12,7 +12,7 @@ public final class TransactionSpec {
   private final List<Part> parts;
   private final List<JobSpec> jobs;
 
-  private record Part(String shard, Object payload) {}
+  private record Part(String shard, Given payload) {}
 
   /** One with no key, no part and no job. */
   public TransactionSpec() {
@@ -32,7 +32,7 @@ public final class TransactionSpec {
 
   /** Adds a shard's share. A payload that is a {@code byte[]} travels as it is, and any other as JSON. */
   public TransactionSpec part(String shard, Object payload) {
-    return new TransactionSpec(options, with(parts, new Part(Wire.text("a shard", shard), payload)), jobs);
+    return new TransactionSpec(options, with(parts, new Part(Wire.text("a shard", shard), new Given(payload))), jobs);
   }
 
   /** Adds a job. One without a key is called KEY.job-N, counting from 0. */
@@ -55,7 +55,7 @@ public final class TransactionSpec {
   Types.TransactionSpec.Builder encode(Encoder encoder) {
     var spec = options.toBuilder();
     for (Part part : parts) {
-      spec.addParts(Types.Part.newBuilder().setShard(part.shard()).setPayload(encoder.encode(part.payload())));
+      spec.addParts(Types.Part.newBuilder().setShard(part.shard()).setPayload(part.payload().encode(encoder)));
     }
     jobs.forEach(job -> spec.addJobs(job.encode(encoder)));
     return spec;

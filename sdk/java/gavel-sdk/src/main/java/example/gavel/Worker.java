@@ -99,7 +99,7 @@ public final class Worker implements AutoCloseable {
       close();
       Thread.currentThread().interrupt();
     } catch (ExecutionException e) {
-      throw (GavelException) e.getCause();
+      throw e.getCause() instanceof GavelException why ? why : new IllegalStateException("the worker has stopped", e.getCause());
     } finally {
       removeShutdownHook(hook);
     }

@@ -22,6 +22,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A payload is what the program gave, or is refused. A result fails its job only by work that has failed or is undone. */
 class ValuesTest {
@@ -102,7 +103,7 @@ class ValuesTest {
   }
 
   private static String result(Object returned) throws Exception {
-    var handlers = new Handlers(Map.of("q", attempt -> returned), List.of(), tools.jackson.databind.json.JsonMapper.shared());
+    var handlers = new Handlers(Map.of("q", attempt -> returned), List.of(), JsonMapper.shared());
     return handlers.run(Attempt.forTest(JobSpec.of("q", 1))).result().toStringUtf8();
   }
 
@@ -118,6 +119,25 @@ class ValuesTest {
     for (String broken : List.of("a b", "1, 2", "{} {}", " ")) {
       assertThrows(RefusedException.class, () -> sent(List.of(payload(broken.getBytes()))), broken);
     }
+  }
+
+  @Test
+  void aSpecHasEachPayloadAsItWasGiven() {
+    var parcel = new HashMap<String, Integer>();
+    var bytes = new byte[1];
+    var spec = new TransactionSpec();
+    var encoder = Encoder.adopt(JsonMapper.builder().build());
+    for (int n = 1; n <= 3; n++) {
+      parcel.put("n", n);
+      bytes[0] = (byte) ('0' + n);
+      spec = spec.job(JobSpec.of("q", parcel)).part("shard", bytes);
+    }
+    var sent = spec.encode(encoder);
+    assertEquals(List.of("{\"n\":1}", "{\"n\":2}", "{\"n\":3}"), sent.getJobsList().stream().map(it -> it.getPayload().toStringUtf8()).toList());
+    assertEquals(List.of("1", "2", "3"), sent.getPartsList().stream().map(it -> it.getPayload().toStringUtf8()).toList());
+
+    TransactionSpec changed = spec;
+    assertThrows(RefusedException.class, () -> changed.encode(new Encoder(JsonMapper.shared())));
   }
 
   @Test

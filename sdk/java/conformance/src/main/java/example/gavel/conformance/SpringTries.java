@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -103,11 +104,13 @@ public final class SpringTries {
     }
 
     @GavelHandler("${b}")
-    void handle(Attempt attempt, String key) throws Exception {
+    Object handle(Attempt attempt, String key) throws Exception {
       Callable<?> work = () -> {
         clerk.write(key, entry -> { });
         if (key.contains("exception")) {
           throw new IOException("no paper");
+        } else if (key.contains("future")) {
+          return CompletableFuture.failedFuture(new IOException("no paper"));
         } else if (key.contains("completion")) {
           transactions.complete(attempt, null);
           TransactionAspectSupport.currentTransactionStatus().setRollbackOnly();
@@ -117,11 +120,7 @@ public final class SpringTries {
         }
         return null;
       };
-      if (key.contains("allowed")) {
-        service.despiteIo(work);
-      } else {
-        service.plainly(work);
-      }
+      return key.contains("allowed") ? service.despiteIo(work) : service.plainly(work);
     }
   }
 
@@ -160,7 +159,7 @@ public final class SpringTries {
     });
     var lent = new AtomicReference<Connection>();
     write("a try that lends its connection", entry -> {
-      lent.set(a.getDataSource() instanceof GavelDataSource source ? source.getConnection() : null);
+      lent.set(((GavelDataSource) a.getDataSource()).getConnection());
       outcomes.put("another thread", writeOnAnotherThread(DataSourceUtils.getConnection(a.getDataSource())));
       throw new IllegalStateException("out of stock");
     });
@@ -181,6 +180,8 @@ public final class SpringTries {
         own.find(Account.class, 0).balance = 1;
       });
     }
+    write("a read of another unit", entry -> EntityManagerFactoryUtils
+        .getTransactionalEntityManager(context.getBean("unitOnNoShard", EntityManagerFactory.class)).find(Account.class, 0));
     write("a listener's change to another unit", entry -> TransactionSynchronizationManager.registerSynchronization(
         new TransactionSynchronization() {
           @Override
@@ -234,11 +235,13 @@ public final class SpringTries {
   private void askForIsolation() {
     transactions.run("level", () -> service.serially(
         () -> outcomes.put("a keyed method's level", a.queryForObject("SHOW transaction_isolation", String.class))));
+    service.serially(() -> outcomes.put("a lock through Hibernate", Tries.told(() -> EntityManagerFactoryUtils
+        .getTransactionalEntityManager(factory).createNativeQuery("LOCK accounts").executeUpdate())));
     write("a level after the join", entry -> service.serially(() -> { }));
   }
 
   private void runHandlers(String queue) {
-    for (String key : new String[] {"a checked exception", "an exception that is allowed", "a completion that is undone", "a stop"}) {
+    for (String key : List.of("a checked exception", "an exception that is allowed", "a failed future", "an undone completion", "a stop")) {
       var spec = JobSpec.of(queue, key).maxAttempts(1);
       Job job = client.enqueue(key.equals("a stop") ? spec.timeout(Duration.ofSeconds(1)) : spec, Job.Wait.FINISHED);
       outcomes.put(key, job.state() + ": " + job.error());

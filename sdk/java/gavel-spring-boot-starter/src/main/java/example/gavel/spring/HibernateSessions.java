@@ -1,6 +1,5 @@
 package example.gavel.spring;
 
-import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
 import jakarta.persistence.RollbackException;
 import jakarta.transaction.Synchronization;
@@ -51,8 +50,8 @@ final class HibernateSessions implements Scope.Orm {
     return factory instanceof SessionFactory;
   }
 
-  private static boolean isKnownClean(EntityManager manager) {
-    return manager.getDelegate() instanceof Session session && !session.isDirty();
+  private static boolean isKnownClean(EntityManagerHolder holder) {
+    return holder.getEntityManager().getDelegate() instanceof Session session ? !session.isDirty() : OtherUnits.isUnused(holder);
   }
 
   @Override

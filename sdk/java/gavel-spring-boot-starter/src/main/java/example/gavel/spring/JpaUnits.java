@@ -42,10 +42,9 @@ final class JpaUnits {
     }
   }
 
-  /** JPA has no way to ask whether an entity manager has changes. */
   private record WithoutHibernate(boolean isReadOnly, OtherUnits others) implements Scope.Orm {
     WithoutHibernate(boolean isReadOnly) {
-      this(isReadOnly, new OtherUnits(manager -> false));
+      this(isReadOnly, new OtherUnits(OtherUnits::isUnused));
     }
 
     @Override

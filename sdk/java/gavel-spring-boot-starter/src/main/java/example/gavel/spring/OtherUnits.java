@@ -10,11 +10,16 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
 
 /** Fails a commit that would leave out an entity manager's changes. Spring lets any be written to in a transaction. */
 final class OtherUnits implements TransactionSynchronization {
-  private final Predicate<EntityManager> isKnownClean;
+  private final Predicate<EntityManagerHolder> isKnownClean;
   private RuntimeException objection;
 
-  OtherUnits(Predicate<EntityManager> isKnownClean) {
+  OtherUnits(Predicate<EntityManagerHolder> isKnownClean) {
     this.isKnownClean = isKnownClean;
+  }
+
+  /** JPA has no way to ask whether an entity manager has changes. A web request's is bound even if the transaction never uses it. */
+  static boolean isUnused(EntityManagerHolder holder) {
+    return !holder.isSynchronizedWithTransaction();
   }
 
   /** After every {@code beforeCommit}, and just before Spring closes the entity managers that it has opened. */
@@ -44,7 +49,7 @@ final class OtherUnits implements TransactionSynchronization {
         throw new IllegalStateException("nothing was committed, since an extended or application-managed EntityManager has joined the "
             + "transaction; use the shared one, of a plain @PersistenceContext");
       } else if (resource.getValue() instanceof EntityManagerHolder holder && holder.getEntityManager().isOpen()
-          && !holder.getEntityManager().getTransaction().isActive() && !isKnownClean.test(holder.getEntityManager())) {
+          && !holder.getEntityManager().getTransaction().isActive() && !isKnownClean.test(holder)) {
         throw new IllegalStateException("nothing was committed, since a persistence unit that may have changes is not on a "
             + "GavelDataSource, or is not Hibernate's");
       }

@@ -2,6 +2,7 @@ package example.gavel.spring;
 
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.core.PriorityOrdered;
+import org.springframework.transaction.NoTransactionException;
 import org.springframework.transaction.annotation.AnnotationTransactionAttributeSource;
 import org.springframework.transaction.interceptor.RollbackRuleAttribute;
 import org.springframework.transaction.interceptor.TransactionAspectSupport;
@@ -33,9 +34,16 @@ final class RollbackInAttempts implements BeanPostProcessor, PriorityOrdered {
 
     @Override
     public int getDepth(Throwable thrown) {
-      boolean applies = Attempts.current() != null && Scope.current() != null
-          && TransactionAspectSupport.currentTransactionStatus().isNewTransaction();
-      return applies ? Integer.MAX_VALUE - 1 : -1;
+      return Attempts.current() != null && Scope.current() != null && isOutermost() ? Integer.MAX_VALUE - 1 : -1;
+    }
+
+    private static boolean isOutermost() {
+      try {
+        return TransactionAspectSupport.currentTransactionStatus().isNewTransaction();
+      } catch (NoTransactionException e) {
+        // Spring asks about a failed future that a method has returned only after it has left that method.
+        return true;
+      }
     }
   }
 }

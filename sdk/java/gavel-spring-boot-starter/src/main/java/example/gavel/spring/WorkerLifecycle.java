@@ -4,22 +4,27 @@ import example.gavel.Hook;
 import example.gavel.Worker;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.apache.commons.logging.LogFactory;
 import org.springframework.aop.framework.autoproxy.AutoProxyUtils;
 import org.springframework.aop.scope.ScopedProxyUtils;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.SmartInitializingSingleton;
+import org.springframework.boot.availability.ApplicationAvailability;
 import org.springframework.boot.availability.AvailabilityChangeEvent;
 import org.springframework.boot.availability.LivenessState;
+import org.springframework.context.ApplicationListener;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.SmartLifecycle;
+import org.springframework.context.event.ContextClosedEvent;
 import org.springframework.core.MethodIntrospector;
+import org.springframework.core.Ordered;
 import org.springframework.core.annotation.AnnotatedElementUtils;
 import org.springframework.core.annotation.AnnotationUtils;
 import org.springframework.util.ClassUtils;
 
 /** Gives the worker its handlers and hooks, starts it after every other bean, and stops it before them. */
-final class WorkerLifecycle implements SmartInitializingSingleton, SmartLifecycle {
+final class WorkerLifecycle implements SmartInitializingSingleton, SmartLifecycle, ApplicationListener<ContextClosedEvent>, Ordered {
   private static final boolean HAS_TRANSACTIONS =
       ClassUtils.isPresent("org.springframework.jdbc.core.JdbcTemplate", WorkerLifecycle.class.getClassLoader());
 
@@ -77,8 +82,34 @@ final class WorkerLifecycle implements SmartInitializingSingleton, SmartLifecycl
       stopped.join();
     } catch (CompletionException e) {
       LogFactory.getLog(getClass()).error("Gavel's worker has stopped, and takes no more jobs", e.getCause());
-      AvailabilityChangeEvent.publish(context, e.getCause(), LivenessState.BROKEN);
+      stayBroken(e.getCause());
     }
+  }
+
+  /** Spring Boot calls the application live once it has started, whatever was said before, and tells its listeners in no set order. */
+  void stayBroken(Throwable why) {
+    if (context.isActive()) {
+      ApplicationAvailability availability = context.getBeanProvider(ApplicationAvailability.class).getIfAvailable();
+      if (availability == null || availability.getState(LivenessState.class) != LivenessState.BROKEN) {
+        AvailabilityChangeEvent.publish(context, why, LivenessState.BROKEN);
+      }
+      if (availability != null) {
+        CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS).execute(() -> stayBroken(why));
+      }
+    }
+  }
+
+  /** A phase would be too late: beans of the default one stop side by side, and others, such as executors, at this very event. */
+  @Override
+  public void onApplicationEvent(ContextClosedEvent event) {
+    if (event.getApplicationContext() == context) {
+      worker.close();
+    }
+  }
+
+  @Override
+  public int getOrder() {
+    return HIGHEST_PRECEDENCE;
   }
 
   @Override
