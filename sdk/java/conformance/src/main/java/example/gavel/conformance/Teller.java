@@ -13,6 +13,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -26,7 +27,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.sql.DataSource;
-import org.springframework.jdbc.datasource.DriverManagerDataSource;
 
 /** Makes transfers through branches, and can be stopped at any step. It is run as agents/teller.py is. */
 public final class Teller {
@@ -128,16 +128,14 @@ public final class Teller {
 
   /** Branches are prepared at once, so the second waits for its turn, and the steps come in order. */
   private static DataSource source(String url, String side, Steps steps, Semaphore turn) {
-    return new DriverManagerDataSource(jdbcUrl(url)) {
-      @Override
-      public Connection getConnection() throws SQLException {
-        Connection connection = super.getConnection();
-        return proxy(Connection.class, (self, method, arguments) -> {
-          Object result = call(connection, method, arguments);
-          return method.getName().equals("createStatement") ? watch((Statement) result, side, steps, turn) : result;
-        });
-      }
-    };
+    // Spring's own would start its logging, which costs a JVM more than the transfer does.
+    return proxy(DataSource.class, (source, getConnection, none) -> {
+      Connection connection = DriverManager.getConnection(jdbcUrl(url));
+      return proxy(Connection.class, (self, method, arguments) -> {
+        Object result = call(connection, method, arguments);
+        return method.getName().equals("createStatement") ? watch((Statement) result, side, steps, turn) : result;
+      });
+    });
   }
 
   private static Statement watch(Statement statement, String side, Steps steps, Semaphore turn) {
