@@ -6,7 +6,9 @@ import subprocess
 import zipfile
 from pathlib import Path
 
-from rig import JAVA, PATIENCE, Cluster
+import pytest
+
+from rig import JAVA, PATIENCE, Cluster, Sdk, until
 from rig.sdks import JARS
 
 AGENT = ["example.gavel.conformance.Agent", "client"]
@@ -39,3 +41,14 @@ def test_a_token_that_is_given_as_a_path_is_not_printed() -> None:
     env = os.environ | {"GAVEL_TOKEN_FILE": "a-secret"}
     done = subprocess.run([*JAVA, *AGENT], input="{}", env=env, text=True, capture_output=True, check=False)
     assert "cannot be read" in done.stderr and "a-secret" not in done.stderr
+
+
+@pytest.mark.parametrize("sdk", ["java"], indirect=True)
+def test_it_follows_a_name_past_the_jvms_cache(sdk: Sdk, cluster: Cluster, name: str, tmp_path: Path) -> None:
+    hosts = tmp_path / "hosts"
+    hosts.write_text("127.0.0.2 gateway.test\n")
+    sdk.env["JAVA_TOOL_OPTIONS"] = f"-Djdk.net.hosts.file={hosts} -Dsun.net.inetaddr.ttl=3600"
+    client = sdk.client([cluster.endpoints[0].replace("127.0.0.1", "gateway.test")])
+    until("it has dialled", lambda: "refused" in client.call("get_job", key=name, deadline_ms=200)["message"])
+    hosts.write_text("127.0.0.1 gateway.test\n")
+    assert client.call("get_job", key=name)["code"] == "not_found"

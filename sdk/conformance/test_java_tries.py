@@ -24,7 +24,7 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
 
 
 def outcomes_of(program: str, bank: Bank, proxy: Proxy) -> dict[str, str]:  # noqa: F811
-    """What has the job "unanswered" gets no answer, and the first adapter is paused from then until the job "resume"."""
+    """What has the job "unanswered" gets no answer, and pauses the first adapter until the job "resume"."""
     unanswered: set[int] = set()
 
     def watch(stream: Stream, request: pb.Request) -> bool:
@@ -61,16 +61,18 @@ def test_with_jdbc(bank: Bank, proxy: Proxy) -> None:  # noqa: F811
         "autocommit in MySQL's driver": "false",
         "seen under that lock": "7, repeatable read, 5MB, in try 2",
         "seen after that change": "8",
+        "whether that one is closed": "true",
         "the key to try again with": "outer",
     }
     errors = {
         "a thread that still writes": "another thread still runs SQL",
         "a statement of an earlier try": "its transaction is over",
-        "a second join at another level": "another isolation level",
-        "a level set after the join": "another isolation level",
+        "a second join at another level": "a weaker isolation level",
+        "a level set after the join": "a weaker isolation level",
         "a lock with more": "send it first, by itself",
         "a lock after a savepoint": "send it first, by itself",
         "a lock, and a commit": "ended early",
+        "a connection that its pool takes back": "has been given back",
         "a second completion": "call complete only once",
     }
     check(outcomes_of("Tries", bank, proxy), answers, errors)
@@ -87,6 +89,7 @@ def test_with_spring(bank: Bank, proxy: Proxy) -> None:  # noqa: F811
         "a view that moves to another thread": "1",
         "a keyed method's level": "serializable",
         "a lock through Hibernate": "0",
+        "the level under a helper that asks for less": "serializable",
         "the cached balance meanwhile": "0",
     }
     errors = {
@@ -96,7 +99,8 @@ def test_with_spring(bank: Bank, proxy: Proxy) -> None:  # noqa: F811
         "an entity manager that joins": "use the shared one",
         "a listener's change to another unit": "is not on a GavelDataSource",
         "a repeat with an entity from before": "serialization_failure",
-        "a level after the join": "another isolation level",
+        "a level after the join": "a weaker isolation level",
+        "a write where read-only is a hint": "read-only transaction",
         "a checked exception": "FAILED: java.io.IOException",
         "an exception that is allowed": "FAILED: java.io.IOException",
         "a failed future": "FAILED: java.io.IOException",

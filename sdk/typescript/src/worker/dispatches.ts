@@ -40,6 +40,10 @@ export class Dispatches {
     return this.#announced.size > 0;
   }
 
+  get position(): bigint {
+    return this.#position;
+  }
+
   /** The number through which no dispatch is needed again. */
   received(): bigint {
     return [...this.#announced].reduce((least, number) => (number <= least ? number - 1n : least), this.#position);

@@ -13,6 +13,7 @@ import {
   HAND_BACK_WITHIN,
   LOOP_CHECK_EVERY,
   type SessionSettings,
+  STOPPING,
   type ToHandlers,
   type ToSession,
 } from "./mail.js";
@@ -29,6 +30,7 @@ const BUSY_AFTER = 3000;
 const GOODBYE_WITHIN = 2000;
 /** After the grace, how long the program waits for handlers to stop. */
 const UNWIND_WITHIN = 2000;
+const LAST_WORDS_WITHIN = 250;
 const WARN_EVERY = 10_000;
 
 export class Session implements Participant {
@@ -213,7 +215,7 @@ export class Session implements Participant {
   #unwind(isProcessEnding: boolean): void {
     this.#isUnwound = true;
     this.#runs.giveUp(isProcessEnding);
-    if (!this.#runs.hasAny) this.#handBackTimer ??= setTimeout(() => this.#exit(), HAND_BACK_WITHIN);
+    if (!this.#runs.hasAny) this.#handBackTimer ??= setTimeout(() => this.#leaveUnanswered(), HAND_BACK_WITHIN);
   }
 
   #leaveIfDone(): void {
@@ -234,7 +236,22 @@ export class Session implements Participant {
   #stopWaiting(): void {
     this.#exitTimer = undefined;
     if (this.#dispatches.awaitsAny) this.#dispatches.declineAnnounced();
-    else this.#exit();
+    else this.#leaveUnanswered();
+  }
+
+  /** Jobs may be stuck on their way here, ahead of the last grant. The cluster ignores numbers that it has not dispatched. */
+  #leaveUnanswered(): void {
+    if (this.#life !== "draining" || this.#claimant.isLatestGranted) {
+      this.#exit();
+      return;
+    }
+    this.#life = "leaving";
+    this.#runs.interruptAll();
+    for (let slot = 1n; slot <= this.settings.slots; slot++) {
+      this.#reportSoon(this.#dispatches.position + slot, { case: "notStarted", value: STOPPING });
+    }
+    setImmediate(() => this.#link.tell({ case: "workerReport", value: { goodbye: !this.#dispatches.holdsAny } }));
+    setTimeout(() => this.#exit(), LAST_WORDS_WITHIN);
   }
 
   #exit(why?: Exit): void {

@@ -24,6 +24,8 @@ abstract sealed class Branch permits PostgresBranch, MysqlBranch {
   /** What is known of the application's SQL, in a branch that has not been prepared. */
   Fate fate = Fate.UNPROVEN;
 
+  /** Beneath the pool's wrapper. Some pools' own {@code abort} loses the connection, and a closed wrapper's does nothing. */
+  private final Connection physical;
   private final boolean wasInAutoCommit;
   private final int networkTimeout;
 
@@ -34,6 +36,7 @@ abstract sealed class Branch permits PostgresBranch, MysqlBranch {
     this.shard = shard;
     this.connection = connection;
     this.cluster = cluster;
+    physical = connection.unwrap(Connection.class);
     wasInAutoCommit = connection.getAutoCommit();
     networkTimeout = connection.getNetworkTimeout();
   }
@@ -73,14 +76,14 @@ abstract sealed class Branch permits PostgresBranch, MysqlBranch {
     return false;
   }
 
-  /** A transaction's level cannot change once it has begun. The strictest does for any other. */
+  /** A transaction's level cannot change once it has begun. A stricter one will do. */
   final void requireIsolation(int asked) throws SQLException {
-    if (asked == -1 || asked == isolation) {
+    if (asked <= isolation) {
       return;
     }
     isolation = isolation == -1 ? connection.getTransactionIsolation() : isolation;
-    if (asked != isolation && isolation != Connection.TRANSACTION_SERIALIZABLE) {
-      throw RefusedException.invalid("shard \"" + shard + "\" has been joined at another isolation level; ask for the level as it is "
+    if (asked > isolation) {
+      throw RefusedException.invalid("shard \"" + shard + "\" has been joined at a weaker isolation level; ask for the level as it is "
           + "first joined or, under Spring, on the outermost transaction");
     }
   }
@@ -109,7 +112,10 @@ abstract sealed class Branch permits PostgresBranch, MysqlBranch {
         setAutoCommit(wasInAutoCommit);
         limitWaits(networkTimeout);
       } catch (SQLException | RuntimeException e) {
-        connection.abort(Runnable::run);
+        // A pool that has taken it back has rolled it back, and may have lent it on. But none can end an XA transaction.
+        if (this instanceof MysqlBranch || !connection.isClosed()) {
+          physical.abort(Runnable::run);
+        }
         throw e;
       }
     } catch (SQLException | RuntimeException e) {

@@ -61,11 +61,30 @@ final class Dial {
   private static List<InetSocketAddress> lookUp(String address) throws UnknownHostException {
     int colon = address.lastIndexOf(':');
     var found = new ArrayList<InetSocketAddress>();
-    for (InetAddress host : InetAddress.getAllByName(address.substring(0, colon))) {
+    for (InetAddress host : lookUpAfresh(address.substring(0, colon))) {
       found.add(new InetSocketAddress(host, Integer.parseInt(address.substring(colon + 1))));
     }
     Collections.shuffle(found);
     return found;
+  }
+
+  /**
+   * The JVM keeps an answer for 30 s, in which a gateway may come back at another address, and a library must not change
+   * that for the whole process. Its cache heeds case, and the DNS does not, so the name is spelt anew each second.
+   */
+  private static InetAddress[] lookUpAfresh(String name) throws UnknownHostException {
+    var spelt = new StringBuilder();
+    long bits = Loop.now() / 1000;
+    for (char letter : name.toCharArray()) {
+      spelt.append((bits & 1) == 1 ? Character.toUpperCase(letter) : letter);
+      bits >>= Character.isLetter(letter) ? 1 : 0;
+    }
+    try {
+      return InetAddress.getAllByName(spelt.toString());
+    } catch (UnknownHostException e) {
+      // musl's hosts file heeds case too.
+      return InetAddress.getAllByName(name);
+    }
   }
 
   private void step(Runnable step) {

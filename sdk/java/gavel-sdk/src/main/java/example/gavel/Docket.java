@@ -63,6 +63,10 @@ final class Docket {
     List.copyOf(announced).forEach(this::stop);
   }
 
+  long position() {
+    return position;
+  }
+
   /** The number through which no dispatch is needed again. */
   long received() {
     return announced.isEmpty() ? position : announced.first() - 1;

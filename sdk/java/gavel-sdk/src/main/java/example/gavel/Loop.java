@@ -1,6 +1,7 @@
 package example.gavel;
 
 import java.lang.System.Logger.Level;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -9,6 +10,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** The one thread that owns a link, its calls and its session. None of the application's code ever runs on it. */
 final class Loop implements Executor {
@@ -35,6 +37,12 @@ final class Loop implements Executor {
 
   static long jitter(long millis, double least, double most) {
     return (long) (millis * ThreadLocalRandom.current().nextDouble(least, most));
+  }
+
+  /** An interrupt closes the socket that a virtual thread uses, so such a thread has another take the step. */
+  static <T> T uninterrupted(Supplier<T> step) {
+    boolean isVirtual = Thread.currentThread().getClass().getName().endsWith("VirtualThread");
+    return isVirtual ? CompletableFuture.supplyAsync(step, OTHERS).join() : step.get();
   }
 
   static void cancel(Future<?> timer) {

@@ -189,6 +189,13 @@ public final class OpenTransaction implements AutoCloseable {
       isSealed = true;
       isOver = true;
     }
+    if (Loop.uninterrupted(this::leaveBranches)) {
+      throw RefusedException.invalid(ENDED_EARLY);
+    }
+  }
+
+  /** Returns whether one was ended early. */
+  private boolean leaveBranches() {
     for (Branch branch : mayCommit ? List.<Branch>of() : branches) {
       // Only one party can end the first. If that was not this one, the rest are left to follow it.
       if (branch.isPrepared && !branch.tryToEnd("ROLLBACK", ENDING_MS) && branch == branches.get(0) && !isDoomed) {
@@ -196,9 +203,7 @@ public final class OpenTransaction implements AutoCloseable {
       }
     }
     branches.forEach(branch -> branch.leave(ENDING_MS));
-    if (hasFate(Branch.Fate.ENDED_EARLY)) {
-      throw RefusedException.invalid(ENDED_EARLY);
-    }
+    return hasFate(Branch.Fate.ENDED_EARLY);
   }
 
   boolean hasFate(Branch.Fate fate) {
@@ -290,7 +295,7 @@ public final class OpenTransaction implements AutoCloseable {
       return onceVisible(decided);
     }
 
-    boolean hasFirstCommitted = branches.get(0).tryToEnd("COMMIT", ENDING_MS);
+    boolean hasFirstCommitted = Loop.uninterrupted(() -> branches.get(0).tryToEnd("COMMIT", ENDING_MS));
     if (hasFirstCommitted && !atOnce(1, place -> branches.get(place).tryToEnd("COMMIT", ENDING_MS)).contains(false)) {
       return decided.asApplied();
     } else if (isAppliedByAdapters(decided.key())) {
@@ -337,7 +342,7 @@ public final class OpenTransaction implements AutoCloseable {
     }
     var results = new ArrayList<T>();
     if (from < branches.size()) {
-      results.add(step.apply(from));
+      results.add(Loop.uninterrupted(() -> step.apply(from)));
     }
     others.forEach(other -> results.add(other.join()));
     return results;

@@ -28,6 +28,7 @@ final class Session implements Link.Participant {
   private static final long UNWIND_MS = 2000;
   /** Once they have, how long the cluster has to hear of it. */
   private static final long HAND_BACK_MS = 5000;
+  private static final long LAST_WORDS_MS = 250;
   private static final long WARN_EVERY_MS = 10_000;
   private static final long RETRY_STOP_NANOS = 100_000_000;
 
@@ -140,7 +141,7 @@ final class Session implements Link.Participant {
 
   private void limitHandBack() {
     if (isUnwound && handBackTimer == null && docket.runs().isEmpty()) {
-      handBackTimer = link.loop.after(HAND_BACK_MS, () -> stop(null));
+      handBackTimer = link.loop.after(HAND_BACK_MS, this::leaveUnanswered);
     }
   }
 
@@ -285,8 +286,24 @@ final class Session implements Link.Participant {
       exitTimer = null;
       docket.close();
     } else {
-      stop(null);
+      leaveUnanswered();
     }
+  }
+
+  /** Jobs may be stuck on their way here, ahead of the last grant. The cluster ignores numbers that it has not dispatched. */
+  private void leaveUnanswered() {
+    if (life != Life.DRAINING || claimant.isLatestGranted()) {
+      stop(null);
+      return;
+    }
+    life = Life.LEAVING;
+    docket.close();
+    Ending unheard = Endings.notStarted("the worker was stopping");
+    for (int slot = 1; slot <= offer.getSlots(); slot++) {
+      reportSoon(unheard.toBuilder().setDispatch(docket.position() + slot).build());
+    }
+    link.loop.execute(() -> tell(WorkerReport.newBuilder().setGoodbye(!docket.holdsAny())));
+    link.loop.after(LAST_WORDS_MS, () -> stop(null));
   }
 
   private void stop(GavelException why) {

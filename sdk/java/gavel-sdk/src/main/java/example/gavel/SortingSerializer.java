@@ -2,12 +2,10 @@ package example.gavel;
 
 import java.io.StringWriter;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.Spliterator;
+import java.util.regex.Pattern;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -20,11 +18,14 @@ import tools.jackson.databind.jsontype.TypeSerializer;
 import tools.jackson.databind.ser.std.DelegatingSerializer;
 
 /**
- * Writes a collection that has no order of its own in the order of its members' JSON. The JVM draws the order of
+ * Writes a set that has no order of its own in the order of its members' JSON. The JVM draws the order of
  * {@code Set.of}, and of a hash set of enums, at each start, which would make a program's retry another request.
  */
 final class SortingSerializer extends DelegatingSerializer {
   private static final JsonMapper CANONICAL = JsonMapper.builder().enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED).build();
+  /** {@code Set.of}, the keys of {@code Map.of}, and hash tables. They are named, since many sets have an order and do not say so. */
+  private static final Pattern UNORDERED = Pattern.compile(
+      "java.util.(ImmutableCollections.Set.*|AbstractMap.1|(concurrent.Concurrent|Identity|Weak)?HashMap.KeySpliterator)");
 
   /** The cluster ignores the order of an object's members, and so does {@code key}. */
   private record Member(String json, String key) {
@@ -76,7 +77,7 @@ final class SortingSerializer extends DelegatingSerializer {
 
   /** Null if it is to be written as usual. */
   private List<Member> sorted(Object value, SerializationContext context) {
-    if (!lacksOrder((Collection<?>) value)) {
+    if (!lacksOrder(value)) {
       return null;
     }
     var text = new StringWriter();
@@ -99,10 +100,9 @@ final class SortingSerializer extends DelegatingSerializer {
     return members;
   }
 
-  /** The JDK's own collections all say whether they have an order. Of a library's, only a set is taken to lack one. */
-  private static boolean lacksOrder(Collection<?> value) {
-    boolean mayLack = value instanceof Set ? !(value instanceof EnumSet)
-        : !(value instanceof List) && value.getClass().getModule() == Set.class.getModule();
-    return mayLack && value.size() > 1 && !value.spliterator().hasCharacteristics(Spliterator.ORDERED);
+  private static boolean lacksOrder(Object value) {
+    // A wrapper, such as an unmodifiable one, gives out the spliterator of the set within.
+    return value instanceof Set<?> set && set.size() > 1 && (UNORDERED.matcher(set.getClass().getName()).matches()
+        || UNORDERED.matcher(set.spliterator().getClass().getName()).matches());
   }
 }

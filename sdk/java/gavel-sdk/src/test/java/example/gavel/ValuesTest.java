@@ -10,6 +10,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.math.BigDecimal;
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -17,7 +18,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
@@ -153,14 +156,19 @@ class ValuesTest {
   }
 
   @Test
-  void aCollectionWithNoOrderIsSorted() {
+  void aSetWithNoOrderIsSorted() {
     assertEquals("[\"a\",\"b\",\"c\\\"\",\"d\",\"e\",\"é\"]", sent(Set.of("e", "é", "d", "c\"", "b", "a")));
     assertEquals("[null,true,2,10,33,1.50]", sent(new HashSet<>(java.util.Arrays.asList(33, 10, 2, null, true, new BigDecimal("1.50")))));
-    assertEquals("[1,2,3,4,5]", sent(Map.of("a", 5, "b", 4, "c", 3, "d", 2, "e", 1).values()));
+    assertEquals("[1,2,3,4,5]", sent(Map.of(5, 0, 4, 0, 3, 0, 2, 0, 1, 0).keySet()));
+    assertEquals("[1,16]", sent(Collections.unmodifiableSet(new HashSet<>(List.of(1, 16)))));
     assertEquals("[[1,2,3],[4,5,6]]", sent(Set.of(Set.of(6, 5, 4), Set.of(3, 2, 1))));
     assertEquals("{\"shapes\":[{\"@type\":\"Square\",\"side\":1},{\"@type\":\"Square\",\"side\":2}],\"tags\":[\"a\",\"b\",\"p\"]}",
         sent(new Drawing(Set.of(new Square(2), new Square(1)), new HashSet<>(List.of("p", "a", "b")))));
-    assertEquals("[[3,1,2],[3,1,2]]", sent(List.of(List.of(3, 1, 2), new LinkedHashSet<>(List.of(3, 1, 2)))));
+    var route = new TreeMap<>(Map.of(1, 3, 2, 1, 3, 2));
+    for (Object ordered : List.of(List.of(3, 1, 2), new LinkedHashSet<>(route.values()), new CopyOnWriteArraySet<>(route.values()),
+        route.headMap(4).values())) {
+      assertEquals("[3,1,2]", sent(ordered));
+    }
   }
 
   @Test

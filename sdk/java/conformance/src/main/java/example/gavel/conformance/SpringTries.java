@@ -36,6 +36,7 @@ import org.springframework.boot.SpringApplication;
 import org.springframework.context.ApplicationContext;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.DataSourceUtils;
+import org.springframework.jdbc.datasource.DriverManagerDataSource;
 import org.springframework.orm.jpa.EntityManagerFactoryUtils;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.transaction.annotation.Isolation;
@@ -84,6 +85,11 @@ public final class SpringTries {
     @Transactional(propagation = Propagation.REQUIRES_NEW)
     void apart(Runnable work) {
       work.run();
+    }
+
+    @Transactional(isolation = Isolation.READ_COMMITTED)
+    Object loosely(Callable<?> work) throws Exception {
+      return work.call();
     }
 
     @Transactional(isolation = Isolation.SERIALIZABLE)
@@ -203,10 +209,9 @@ public final class SpringTries {
     inAView(session -> repeat("a repeat with none", () -> session.find(Account.class, 3).balance++));
     inAView(session -> {
       session.createNativeQuery("SELECT 1").getSingleResult();
-      var pool = (HikariDataSource) ((GavelDataSource) a.getDataSource()).getTargetDataSource();
       outcomes.put("connections of a view that begins with JDBC", Tries.told(() -> service.plainly(() -> {
         a.execute("SELECT 1");
-        return pool.getHikariPoolMXBean().getActiveConnections();
+        return poolOfA().getHikariPoolMXBean().getActiveConnections();
       })));
       Object holder = TransactionSynchronizationManager.getResource(factory);
       outcomes.put("a view that moves to another thread", CompletableFuture.supplyAsync(() -> Tries.told(() -> {
@@ -214,6 +219,10 @@ public final class SpringTries {
         return session.createNativeQuery("SELECT 1").getSingleResult();
       }), task -> new Thread(task).start()).join());
     });
+  }
+
+  private HikariDataSource poolOfA() {
+    return (HikariDataSource) ((GavelDataSource) a.getDataSource()).getTargetDataSource();
   }
 
   private void repeat(String key, Runnable change) {
@@ -237,6 +246,15 @@ public final class SpringTries {
         () -> outcomes.put("a keyed method's level", a.queryForObject("SHOW transaction_isolation", String.class))));
     service.serially(() -> outcomes.put("a lock through Hibernate", Tries.told(() -> EntityManagerFactoryUtils
         .getTransactionalEntityManager(factory).createNativeQuery("LOCK accounts").executeUpdate())));
+    var pool = new DriverManagerDataSource(poolOfA().getJdbcUrl()
+        + "&readOnlyMode=ignore&options=-c%20default_transaction_isolation=serializable");
+    var strict = new JdbcTemplate(new GavelDataSource(context.getEnvironment().getProperty("a"), pool));
+    outcomes.put("the level under a helper that asks for less", Tries.told(() -> service.plainly(
+        () -> service.loosely(() -> strict.queryForObject("SHOW transaction_isolation", String.class)))));
+    outcomes.put("a write where read-only is a hint", Tries.told(() -> {
+      clerk.read(() -> strict.update("UPDATE accounts SET balance = 1"));
+      return "COMMITTED";
+    }));
     write("a level after the join", entry -> service.serially(() -> { }));
   }
 

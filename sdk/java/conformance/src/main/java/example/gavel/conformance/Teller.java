@@ -166,7 +166,7 @@ public final class Teller {
     });
   }
 
-  private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+  static <T> T proxy(Class<T> type, InvocationHandler handler) {
     return type.cast(Proxy.newProxyInstance(Teller.class.getClassLoader(), new Class<?>[] {type}, handler));
   }
 

@@ -15,6 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -48,6 +49,7 @@ public final class Tries {
     var tries = new Tries(arguments);
     try {
       tries.shareWithThreads();
+      tries.loseToThePool();
       tries.askForIsolation();
       tries.lockFirst();
       tries.mistakeOneCallForAnother();
@@ -77,6 +79,27 @@ public final class Tries {
       }
       outcomes.put("a statement of an earlier try", told(earlier.join()));
     });
+  }
+
+  /** The pool's wrapper is closed behind the branch's back, and then ignores all. Nor does the pool roll back. */
+  private void loseToThePool() throws SQLException {
+    try (Connection physical = mysql.getConnection()) {
+      var isTakenBack = new AtomicBoolean();
+      Connection lent = Teller.proxy(Connection.class, (self, method, arguments) -> {
+        if (!isTakenBack.get()) {
+          return method.invoke(physical, arguments);
+        } else if (method.getReturnType() == void.class) {
+          return null;
+        }
+        throw new SQLException("the connection has been given back");
+      });
+      DataSource pool = Teller.proxy(DataSource.class, (self, method, arguments) -> lent);
+      attempt("a connection that its pool takes back", tx -> {
+        tx.join(b, pool);
+        isTakenBack.set(true);
+      });
+      outcomes.put("whether that one is closed", "" + physical.isClosed());
+    }
   }
 
   private void askForIsolation() {

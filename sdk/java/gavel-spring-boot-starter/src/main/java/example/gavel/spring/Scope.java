@@ -4,6 +4,7 @@ import example.gavel.Attempt;
 import example.gavel.OpenTransaction;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,9 @@ final class Scope extends ResourceHolderSupport {
   private final Attempt attempt = Optional.ofNullable(Attempts.current()).filter(it -> !it.isStopRequested()).orElse(null);
   private final Map<String, DataSource> joined = new HashMap<>();
   private final Map<String, Reader> readers = new HashMap<>();
-  private int isolation;
+  private final int isolation;
+  /** The strictest that a method within has asked for. The levels' numbers rise with their strictness, from the default's -1. */
+  private int leastIsolation = TransactionDefinition.ISOLATION_DEFAULT;
 
   /** What the transaction needs of an ORM. */
   interface Orm {
@@ -90,37 +93,41 @@ final class Scope extends ResourceHolderSupport {
   Connection connection(String shard, DataSource source) throws SQLException {
     checkTime();
     if (!isReadOnly) {
-      Connection connection = transaction.join(shard, source, isolation);
+      Connection connection = joined.containsKey(shard) ? transaction.join(shard, source)
+          : transaction.join(shard, source, isolationOn(source));
       joined.put(shard, source);
       return connection;
     } else if (!readers.containsKey(shard)) {
-      readers.put(shard, beginReading(source.getConnection()));
+      readers.put(shard, beginReading(isolationOn(source), source.getConnection()));
     }
     return readers.get(shard).connection();
   }
 
-  /** A method that takes part gets the level that it asks for, or is refused. The strictest does for any other. */
+  /** A method that takes part gets at least the level that it asks for, or is refused. It never lowers its caller's. */
   void requireIsolation(int asked) throws SQLException {
-    if (asked == TransactionDefinition.ISOLATION_DEFAULT || satisfies(isolation, asked)) {
+    if (asked <= Math.max(isolation, leastIsolation)) {
       return;
     }
-    boolean isPossible = isolation == TransactionDefinition.ISOLATION_DEFAULT || satisfies(asked, isolation);
     for (Reader reader : readers.values()) {
-      isPossible &= satisfies(reader.connection().getTransactionIsolation(), asked);
-    }
-    if (!isPossible) {
-      throw new IllegalTransactionStateException("a method asks for another isolation level than that of the transaction that it takes "
-          + "part in; ask for the level on the outermost one");
+      if (reader.connection().getTransactionIsolation() < asked) {
+        throw new IllegalTransactionStateException("a method takes part in a transaction that has begun at a weaker isolation level; "
+            + "ask for the level on the outermost one");
+      }
     }
     for (Map.Entry<String, DataSource> shard : joined.entrySet()) {
       transaction.join(shard.getKey(), shard.getValue(), asked);
     }
-    isolation = asked;
-    TransactionSynchronizationManager.setCurrentTransactionIsolationLevel(asked);
+    leastIsolation = asked;
   }
 
-  private static boolean satisfies(int level, int asked) {
-    return level == asked || level == TransactionDefinition.ISOLATION_SERIALIZABLE;
+  /** The level at which to begin, or the default for the connection's own. */
+  private int isolationOn(DataSource source) throws SQLException {
+    if (isolation != TransactionDefinition.ISOLATION_DEFAULT || leastIsolation == TransactionDefinition.ISOLATION_DEFAULT) {
+      return Math.max(isolation, leastIsolation);
+    }
+    try (Connection connection = source.getConnection()) {
+      return Math.max(connection.getTransactionIsolation(), leastIsolation);
+    }
   }
 
   /** Its attempt's ending will not count, so the next would repeat whatever it committed. */
@@ -152,7 +159,7 @@ final class Scope extends ResourceHolderSupport {
     }
   }
 
-  private Reader beginReading(Connection connection) throws SQLException {
+  private static Reader beginReading(int isolation, Connection connection) throws SQLException {
     try {
       boolean setsIsolation = isolation != TransactionDefinition.ISOLATION_DEFAULT;
       var reader = new Reader(connection, connection.getAutoCommit(), connection.isReadOnly(),
@@ -162,6 +169,11 @@ final class Scope extends ResourceHolderSupport {
       }
       connection.setReadOnly(true);
       connection.setAutoCommit(false);
+      // To a driver that may be only a hint, and a write that the server took would be rolled back in silence.
+      boolean isMysql = connection.getMetaData().getDatabaseProductName().equals("MySQL");
+      try (Statement statement = connection.createStatement()) {
+        statement.execute(isMysql ? "START TRANSACTION READ ONLY" : "SET TRANSACTION READ ONLY");
+      }
       return reader;
     } catch (SQLException | RuntimeException e) {
       connection.close();
