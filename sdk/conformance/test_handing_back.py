@@ -9,19 +9,20 @@ import pytest
 
 import gavel
 from gavel.v1 import exchange_pb2 as pb
-from rig import LEASE, Cluster, Proxy, Sdk, Stream, state_after, until
+from rig import AGENTS, BUILT, LEASE, PATIENCE, Agent, Cluster, Proxy, Sdk, Stream, state_after, until
 from test_endings import endings
+
+
+def keep_dispatches_back(stream: Stream, reply: pb.Reply) -> list[pb.Reply]:
+    if reply.HasField("assignments"):
+        del reply.assignments.dispatches[:]
+    return [reply]
 
 
 @pytest.mark.parametrize("grant", ["in-the-grace", "after-the-grace"])
 def test_a_job_that_never_reached_a_stopping_worker_is_not_started(
     sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str, grant: str
 ) -> None:
-    def keep_dispatches_back(stream: Stream, reply: pb.Reply) -> list[pb.Reply]:
-        if reply.HasField("assignments"):
-            del reply.assignments.dispatches[:]
-        return [reply]
-
     sdk.env["GRACE_MS"] = "300"
     worker = sdk.worker()
     stream = proxy.until_declared()
@@ -35,6 +36,26 @@ def test_a_job_that_never_reached_a_stopping_worker_is_not_started(
     stream.flowing.set()
 
     assert worker.exit() == "shutdown" and worker.said("started") == [witness]
+    until("the jobs are taken back", lambda: all(control.get_job(key).state != "running" for key in keys))
+    assert [control.get_job(key).state for key in keys] == ["waiting"] * 3
+
+
+@pytest.mark.parametrize("grace", [{}, {"GRACE_MS": "50"}], ids=["no-grace", "grace"])
+@pytest.mark.parametrize("sdk", [it for it in AGENTS if it not in ("java", "typescript")], indirect=True)
+def test_a_worker_that_leaves_with_no_grant_gives_back_the_jobs_that_it_has_not_heard_of(
+    sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str, grace: dict[str, str]
+) -> None:
+    sdk.env |= grace
+    sdk.keepalive_timeout = 600
+    worker = sdk.worker()
+    stream = proxy.until_declared()
+    assert control.enqueue(name, {"text": ""}, wait="finished").state == "succeeded"
+    until("that is settled", lambda: any(reply.assignments.settled for reply in stream.replies))
+    proxy.on_reply = lambda stream, reply: []
+    keys = [control.enqueue(name, {"text": ""}, at_most_once=True, wait="started").key for _ in range(3)]
+    worker.process.send_signal(signal.SIGTERM)
+
+    assert worker.exit() == "shutdown"
     until("the jobs are taken back", lambda: all(control.get_job(key).state != "running" for key in keys))
     assert [control.get_job(key).state for key in keys] == ["waiting"] * 3
 
@@ -78,3 +99,19 @@ def test_a_process_that_ends_before_its_handler_hands_the_job_back_as_its_last_a
     assert worker.exit() == "shutdown"
     until("the job is taken back", lambda: control.get_job(key).state != "running")
     assert (control.get_job(key).state, endings(proxy)) == ("waiting", ["handed_back"])
+
+
+def test_gavel_worker_gives_back_the_jobs_that_never_reached_it(
+    control: gavel.Client, proxy: Proxy, name: str, tmp_path: Path
+) -> None:
+    argv = [str(BUILT / "gavel"), "worker", "--queue", name, "--grace", "100ms", "--", "true"]
+    worker = Agent(argv, proxy.endpoints, None, False, tmp_path / "command", {})
+    try:
+        proxy.until_declared()
+        proxy.on_reply = keep_dispatches_back
+        key = control.enqueue(name, at_most_once=True, wait="started").key
+        worker.process.terminate()
+        assert worker.process.wait(PATIENCE) == 0
+        assert (control.get_job(key).state, endings(proxy)) == ("waiting", ["not_started"])
+    finally:
+        worker.kill()

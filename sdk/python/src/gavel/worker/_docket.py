@@ -194,6 +194,16 @@ class Docket:
         self.unsettled[ending.dispatch] = ending
         return True
 
+    def refuse_announced(self) -> None:
+        """For a worker that starts no more jobs, and may be gone before these arrive."""
+        for number in sorted(self._announced):
+            self._hold_unstarted(number)
+
+    def unseen(self, slots: int) -> list[Ending]:
+        """An ending for each dispatch that may be on its way. The cluster ignores those that it has not made."""
+        first = self._position + 1
+        return [Ending(dispatch=number, not_started="it had not arrived") for number in range(first, first + slots)]
+
     def _take_stop(self, number: int) -> None:
         if number in self._announced:
             self._hold_unstarted(number)
