@@ -9,7 +9,7 @@ import pytest
 
 import gavel
 from gavel.v1 import exchange_pb2 as pb
-from rig import AGENTS, BUILT, LEASE, PATIENCE, Agent, Cluster, Proxy, Sdk, Stream, state_after, until
+from rig import BUILT, LEASE, PATIENCE, Agent, Cluster, Proxy, Sdk, Stream, state_after, until
 from test_endings import endings
 
 
@@ -41,7 +41,6 @@ def test_a_job_that_never_reached_a_stopping_worker_is_not_started(
 
 
 @pytest.mark.parametrize("grace", [{}, {"GRACE_MS": "50"}], ids=["no-grace", "grace"])
-@pytest.mark.parametrize("sdk", [it for it in AGENTS if it not in ("java", "typescript")], indirect=True)
 def test_a_worker_that_leaves_with_no_grant_gives_back_the_jobs_that_it_has_not_heard_of(
     sdk: Sdk, control: gavel.Client, proxy: Proxy, name: str, grace: dict[str, str]
 ) -> None:

@@ -40,3 +40,25 @@ def test_a_token_that_is_given_as_a_path_is_not_printed() -> None:
     program = 'try { new gavel.Client({credentials: {tokenFile: "a-secret"}}); } catch (error) { console.log(error); }'
     printed = "\n".join(run(program))
     assert "cannot be read" in printed and "a-secret" not in printed
+
+
+def test_a_search_keeps_only_one_attempt_that_has_timed_out() -> None:
+    """More would count towards those that make an address busy, for all of the process's clients."""
+    program = f"""
+        const {{ Pace, Search }} = await import("{SDK.replace("index.js", "link/search.js")}");
+        const {{ Endpoints }} = await import("{SDK.replace("index.js", "link/endpoints.js")}");
+        const open = new Set();
+        let time = 0, most = 0;
+        const dial = (address) => {{
+            const stream = {{address, openedAt: time, close: () => open.delete(stream)}};
+            open.add(stream);
+            return stream;
+        }};
+        const search = new Search(new Endpoints(["a:1", "b:1", "c:1"], false), new Pace(), 250, dial, time, false);
+        for (; time < 15_000; time += 10) {{
+            search.advance({{need: "answers", hasLostStream: true, pingAfter: 0, slack: 0, spread: 0, sharedSpacing: 0}}, time);
+            most = Math.max(most, [...open].filter(({{openedAt}}) => time - openedAt > 5000).length);
+        }}
+        say(most);
+    """
+    assert run(program) == ["1"]

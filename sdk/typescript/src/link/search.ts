@@ -112,7 +112,9 @@ export class Search {
     let nextAt = Infinity;
     for (const [stream, isStraggler] of this.#open) {
       const lateAt = stream.openedAt + Math.max(ATTEMPT_TIMEOUT, this.timeout);
-      const closeAt = need === "nothing" ? lateAt : Math.max(lateAt, stream.openedAt + STRAGGLER_TIMEOUT);
+      // Only one, or a few clients' stragglers would make every address busy, and none would be dialled afresh.
+      const mayStraggle = need !== "nothing" && (isStraggler || ![...this.#open.values()].includes(true));
+      const closeAt = mayStraggle ? Math.max(lateAt, stream.openedAt + STRAGGLER_TIMEOUT) : lateAt;
       if (time >= lateAt && !isStraggler) {
         this.#open.set(stream, true);
         this.#timeouts += 1;
