@@ -1,5 +1,6 @@
 """The Java SDK in processes that are set up in ordinary ways."""
 
+import itertools
 import json
 import os
 import subprocess
@@ -45,10 +46,12 @@ def test_a_token_that_is_given_as_a_path_is_not_printed() -> None:
 
 @pytest.mark.parametrize("sdk", ["java"], indirect=True)
 def test_it_follows_a_name_past_the_jvms_cache(sdk: Sdk, cluster: Cluster, name: str, tmp_path: Path) -> None:
+    # Unlike the system's resolver, the JVM's stand-in for it heeds case.
     hosts = tmp_path / "hosts"
-    hosts.write_text("127.0.0.2 gateway.test\n")
+    spellings = " ".join(map("".join, itertools.product(*(c + c.upper() for c in "gateway"))))
+    hosts.write_text(f"127.0.0.2 {spellings}\n")
     sdk.env["JAVA_TOOL_OPTIONS"] = f"-Djdk.net.hosts.file={hosts} -Dsun.net.inetaddr.ttl=3600"
-    client = sdk.client([cluster.endpoints[0].replace("127.0.0.1", "gateway.test")])
+    client = sdk.client([cluster.endpoints[0].replace("127.0.0.1", "gateway")])
     until("it has dialled", lambda: "refused" in client.call("get_job", key=name, deadline_ms=200)["message"])
-    hosts.write_text("127.0.0.1 gateway.test\n")
+    hosts.write_text(f"127.0.0.1 {spellings}\n")
     assert client.call("get_job", key=name)["code"] == "not_found"

@@ -99,6 +99,7 @@ def test_with_spring(bank: Bank, proxy: Proxy) -> None:  # noqa: F811
         "an entity manager that joins": "use the shared one",
         "a listener's change to another unit": "is not on a GavelDataSource",
         "a repeat with an entity from before": "serialization_failure",
+        "a repeat with a reference from before": "serialization_failure",
         "a level after the join": "a weaker isolation level",
         "a write where read-only is a hint": "read-only transaction",
         "a checked exception": "FAILED: java.io.IOException",

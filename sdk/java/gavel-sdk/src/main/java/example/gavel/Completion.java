@@ -4,14 +4,20 @@ import gavel.v1.Exchange.WorkerReport.Ending;
 
 /** What has become of the application's own transactions that were to complete one attempt. */
 final class Completion {
-  private boolean isBegun;
+  private int begun;
   private boolean isClosed;
   private boolean hasCommitted;
   /** Those that have been sent, and not refused. */
   private int inDoubt;
 
   synchronized void begin() {
-    isBegun = true;
+    begun++;
+  }
+
+  /** Its try is being repeated, and the next decides for itself. */
+  synchronized void withdraw() {
+    assert begun > 0;
+    begun--;
   }
 
   /** The attempt has been asked to stop, or has ended. Its work may be half done, though the cluster still takes it for current. */
@@ -39,7 +45,7 @@ final class Completion {
 
   /** What a handler's return comes to. */
   synchronized Ending afterReturn(Ending success) {
-    if (!isBegun || hasCommitted) {
+    if (begun == 0 || hasCommitted) {
       return success;
     }
     return inDoubt > 0 ? Endings.unknown("the handler returned while the transaction that completes its job was undecided")

@@ -210,6 +210,12 @@ public final class OpenTransaction implements AutoCloseable {
     return branches.stream().anyMatch(branch -> !branch.isPrepared && branch.fate == fate);
   }
 
+  synchronized void withdrawCompletion() {
+    if (completion != null) {
+      completion.withdraw();
+    }
+  }
+
   boolean hasVictim() {
     return branches.stream().anyMatch(Branch::wasVictim);
   }

@@ -43,6 +43,7 @@ final class TransactionRunner {
           }
           throw failure;
         }
+        attempt.withdrawCompletion();
       }
     }
     return earlier;

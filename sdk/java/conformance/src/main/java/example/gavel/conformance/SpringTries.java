@@ -206,6 +206,10 @@ public final class SpringTries {
       Account account = session.find(Account.class, 2);
       repeat("a repeat with an entity from before", () -> account.balance++);
     });
+    inAView(session -> {
+      session.getReference(Account.class, 2);
+      repeat("a repeat with a reference from before", () -> { });
+    });
     inAView(session -> repeat("a repeat with none", () -> session.find(Account.class, 3).balance++));
     inAView(session -> {
       session.createNativeQuery("SELECT 1").getSingleResult();

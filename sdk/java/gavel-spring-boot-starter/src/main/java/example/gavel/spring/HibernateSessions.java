@@ -21,6 +21,7 @@ import org.springframework.transaction.TransactionDefinition;
 import org.springframework.transaction.UnexpectedRollbackException;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
+import org.springframework.util.CollectionUtils;
 
 /** A transaction's session of each persistence unit that is on a {@link GavelDataSource}. */
 final class HibernateSessions implements Scope.Orm {
@@ -101,8 +102,10 @@ final class HibernateSessions implements Scope.Orm {
     } else if (session.getHibernateFlushMode() == FlushMode.MANUAL) {
       session.setHibernateFlushMode(FlushMode.AUTO);
     }
-    hadEntities |= session.getStatistics().getEntityCount() > 0;
-    if (session.unwrap(SessionImplementor.class).getJdbcCoordinator().getLogicalConnection().isPhysicallyConnected()) {
+    var inner = session.unwrap(SessionImplementor.class);
+    // The session's statistics leave out references that have not been loaded.
+    hadEntities |= !CollectionUtils.isEmpty(inner.getPersistenceContext().getEntityHoldersByKey());
+    if (inner.getJdbcCoordinator().getLogicalConnection().isPhysicallyConnected()) {
       tieConnection(session);
     }
     session.getTransaction().begin();
