@@ -17,4 +17,4 @@ A Java worker now stops if a handler's full heap happens to hit one of its own s
 
 ## Left
 
-On a JVM that sees one processor, a long counted loop has no safepoint, so the next collection stops the heartbeats too. Only heartbeats from another process would cure that, and that was not tried. `-XX:+UseCountedLoopSafepoints` should avoid it.
+On a JVM that sees one processor, a long counted loop has no safepoint, so the next collection stops the heartbeats too. Only heartbeats from another process would cure that, and that was not tried. It is [a known issue](../../docs/known-issues/java-loop-stops-heartbeats.md).

@@ -5,9 +5,11 @@ Found by a tester, on real processes, with no fault.
 ## A method's level was dropped
 
 Two withdrawals of 80 from 100, by a `SERIALIZABLE` method within `run`, were both paid. `run` begins the transaction, and Spring ignores the level of a method that only takes part.
-The manager now sees such a method in `prepareSynchronization`. If no database has joined, the transaction takes its level. Otherwise the method is refused, unless every branch has that level or `SERIALIZABLE`. Within `run` its timeout counts too.
+The manager now sees such a method in `prepareSynchronization`. Databases that join from then on get at least its level, and the method is refused if one has joined at a weaker one. Within `run` its timeout counts too.
 
-The same mistake was in two more places. A second `join` ignored its level. And MySQL took `setTransactionIsolation` on a joined connection, but only for later transactions. Both are refused.
+The first fix gave the transaction exactly the method's level. A tester broke that within half an hour: a helper marked `READ_COMMITTED` lowered its caller on a database whose default was `SERIALIZABLE`. So a method now only raises the level, which costs one more loan from the pool, to read its own.
+
+The same mistake was in two more places. A second `join` ignored its level. And MySQL took `setTransactionIsolation` on a joined connection, but only for later transactions. Both are refused if they ask for more than the branch has.
 
 ## `LOCK TABLE` came after the snapshot
 

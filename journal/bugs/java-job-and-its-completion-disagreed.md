@@ -9,9 +9,11 @@ A tester found the first two on real processes, and read the third. The fourth w
 | A second `complete` replaced the first | no check | it is refused |
 | A service that threw a checked exception committed, and the next attempt repeated its SQL | that is Spring's default, and only the handler's own method was checked | within a handler, a default rule rolls back on any exception. A transaction that was open at a stop does not commit |
 
+A tester found that the first fix also counted the `complete` of a try that was then repeated without one, and so ran committed work twice. A repeat now withdraws it.
+
 The rule applies only to the method that began the transaction. A method that merely takes part may still throw a checked exception for its caller to handle. A transaction that begins after the stop may commit, since that is how a handler cleans up.
 
-Tests: `test_completions.py`, and both of `test_java_tries.py`.
+Tests: `CompletionTest`, `test_completions.py`, and both of `test_java_tries.py`.
 
 ## Cost
 

@@ -15,6 +15,15 @@ These came from trying Python's bugs in Java.
 
 A connection that is had through `unwrap` or `getMetaData` is the driver's own, and only the database's guards cover it.
 
+## Pools
+
+A tester had Druid take a slow branch's connection back. It was lent on within the dead XA transaction, and 50 confirmed writes vanished. And one restart of PostgreSQL emptied an Agroal pool for good.
+The SDK aborted the pool's wrapper, which does nothing once it is closed, and which under Agroal loses the connection. It now aborts the driver's own, and closes the wrapper. With autocommit off, the pool also knows that a transaction is open.
+
+## Virtual threads
+
+An interrupt closes a virtual thread's socket, so a tester's cancelled request left a branch prepared for 8 s. Such a thread now has another prepare and end its branches. CI has Java 17, so only the tester's program, on a later JVM, shows this.
+
 ## Another call's key
 
 A tester paused the cluster while an inner `REQUIRES_NEW` transaction committed. `run` threw that one's key, and a retry under it was answered `COMMITTED` with no sale. An unknown outcome from within the work is now wrapped, with the transaction's own key.
