@@ -55,8 +55,9 @@ def test_a_search_keeps_only_one_attempt_that_has_timed_out() -> None:
             return stream;
         }};
         const search = new Search(new Endpoints(["a:1", "b:1", "c:1"], false), new Pace(), 250, dial, time, false);
+        const situation = {{need: "answers", hasLostStream: true, pingAfter: 0, slack: 0, spread: 0, sharedSpacing: 0}};
         for (; time < 15_000; time += 10) {{
-            search.advance({{need: "answers", hasLostStream: true, pingAfter: 0, slack: 0, spread: 0, sharedSpacing: 0}}, time);
+            search.advance(situation, time);
             most = Math.max(most, [...open].filter(({{openedAt}}) => time - openedAt > 5000).length);
         }}
         say(most);
