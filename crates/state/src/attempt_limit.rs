@@ -16,7 +16,7 @@ impl State {
 
     /// How many attempts count against that limit, and how many more may have results if their workers return.
     pub fn awaited_results(&self) -> [usize; 2] {
-        [self.queues.placed_jobs(), self.lapses.len()]
+        [self.queues.placed_jobs() + self.table.released_jobs().len(), self.lapses.len()]
     }
 
     pub(super) fn limit_attempts(&mut self, limit: Option<u32>) {
