@@ -148,6 +148,19 @@ fn an_old_disk_joins_either_side_and_so_does_a_release_that_gives_no_account() {
 }
 
 #[test]
+fn one_trusted_disk_beside_a_laggard_skips_tokens_too() {
+    let fork = Fork::new(0);
+    let mut group = Group::new(fork.sides[0].clone(), fork.version, fork.wall, 0);
+    let known = group.disks.iter().map(|disk| disk.log.len()).max().expect("it has disks");
+    group.start(0, true);
+    group.start(1, false);
+    group.replica(1).handle(Input::TrustDisk(Assurance::DiskIsCurrent));
+    group.run(2000);
+    let mut batches = group.disks[0].log[known - 1..].iter().filter_map(|entry| Batch::decode(&entry.data).ok());
+    assert!(batches.any(|batch| batch.directives.contains(&Directive::SkipTokens)));
+}
+
+#[test]
 fn a_sound_disk_stays_out_once_old_ones_have_been_trusted_and_they_skip_its_tokens() {
     for seed in 0..SEEDS / 2 {
         let fork = Fork::new(2 * seed);
