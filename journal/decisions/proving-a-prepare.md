@@ -14,6 +14,9 @@ The cluster commits a transaction on the strength of its prepares. Both database
 The privilege is the adapter's, since the function runs as its owner. It is the one new demand on a set-up that the guide recommends. No source of the standbys' positions was found that an ordinary role may read, except replication slots, which not every standby has.
 So a new adapter refuses to start without the grant, before it displaces the old one, and a join names it too.
 
+The SDKs first called it from a `DO` block, so that an older adapter's lack of it did no harm. A tester found that every branch then failed where `plpgsql` is revoked from the application's role.
+They now reach it through `check_branch`, with arguments that the older one ignores.
+
 The function does not simply wait. A statement sees no reload, so it would hang for ever after a person had emptied `synchronous_standby_names`. It waits while enough standbys are connected, and otherwise raises a serialization failure after 1 s, and the SDK tries again.
 
 ## MySQL
@@ -29,7 +32,7 @@ At first an earlier answer said whether it was needed, and it was skipped withou
 
 | | requests before | now | more work in the server |
 | --- | --- | --- | --- |
-| PostgreSQL, with no synchronous standby | 3 | 3 | a `SET LOCAL`, and a `DO` block that reads a setting |
+| PostgreSQL, with no synchronous standby | 3 | 3 | a `SET LOCAL`, and a query that reads a setting |
 | PostgreSQL, with one | 3 | 3 | also a read of the standbys' positions. If others have written since the prepare, it waits for those writes too, in steps of 1 ms or more |
 | MySQL, not semisynchronous | 6 | 7 | one read of the session's status |
 | MySQL, semisynchronous | 6 | 7 | two such reads |
@@ -39,4 +42,4 @@ These are Go's requests, from the join to the commit, without the application's 
 ## Programs on 0.4.0's SDKs
 
 They send nothing between the prepare and the submission, so an adapter can only act earlier. On PostgreSQL, `mark_branch` makes the same wait before their prepare, so they prepare nothing while a standby is gone.
-That leaves a standby that goes in the moment between the two. On MySQL the procedures cannot tell the SDKs apart, and refuse only once the source has given up. Those programs need the new SDK.
+That leaves a standby that goes in the moment between the two. On MySQL they are refused only once the source has given up. Those programs need the new SDK.

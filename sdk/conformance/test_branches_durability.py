@@ -104,6 +104,7 @@ def test_the_standbys_must_be_seen_and_counted(cluster: Cluster, control: gavel.
         books.start_adapter("--branches", user="adapter")
         books.until_open()
         books.kill_adapter()
+        books.sql("REVOKE USAGE ON LANGUAGE plpgsql FROM PUBLIC")
         server.start_standby(is_synchronous=True)
 
         grant = "GRANT pg_read_all_stats TO adapter"
@@ -229,6 +230,15 @@ def test_a_branch_that_waits_for_a_table_is_made_again(bank: Bank, tellers: Tell
         first = until("it holds the other database", lambda: bank.a.sql(HOLDERS))
         until("another try holds that", lambda: bank.a.sql(HOLDERS) not in ([], first))
     assert tellers.finish(teller)["answer"] == "committed"
+
+
+@on_mysql
+def test_an_sdk_that_would_not_restore_the_wait_for_tables_keeps_its_own(bank: Bank) -> None:
+    bank.open(*NEVER)
+    with bank.b.connect() as connection, connection.cursor() as cursor:
+        cursor.execute("CALL gavel_begin_branch(%s, %s, 0)", (bank.b.shard, bank.cluster.id()))
+        cursor.execute("SELECT @@lock_wait_timeout = @@GLOBAL.lock_wait_timeout, @@innodb_lock_wait_timeout <= 2")
+        assert cursor.fetchall() == ((1, 1),)
 
 
 @on_mysql

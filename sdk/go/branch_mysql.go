@@ -77,7 +77,7 @@ func (m *mysqlBranch) begin(ctx context.Context, tx *Tx, b *branch, isolation st
 		return &Error{Code: Invalid, Detail: detail}
 	}
 	var tag string
-	if err := m.conn.QueryRowContext(ctx, fmt.Sprintf("CALL gavel_begin_branch(%s)", m.owner(tx, b))).Scan(&tag); err != nil {
+	if err := m.conn.QueryRowContext(ctx, fmt.Sprintf("CALL gavel_begin_branch(X'%x', X'%x', NULL)", b.shard, tx.cluster)).Scan(&tag); err != nil {
 		return withMySQLCure(err)
 	}
 	m.xid = fmt.Sprintf("X'%x', X'%x', %d", name[0]+"."+name[1]+"."+tag, name[2], xaFormat)

@@ -17,10 +17,10 @@ const (
 	closeGuard   = "CLOSE gavel_branch"
 	noAdapter    = "this database takes no branches; check the connection, and start its shard with --branches"
 
-	// A prepare succeeds even if its wait for the synchronous standbys is cancelled. An older adapter has no proof.
+	// A prepare succeeds even if its wait for the synchronous standbys is cancelled.
 	promiseProof = "SET LOCAL gavel.awaits_standbys = on"
-	proof        = "DO $$ BEGIN IF pg_catalog.current_setting('synchronous_standby_names') <> '' " +
-		"AND pg_catalog.to_regproc('gavel.await_standbys') IS NOT NULL THEN PERFORM gavel.await_standbys(); END IF; END $$"
+	proof        = "SELECT gavel.check_branch(NULL, NULL, NULL, NULL) " +
+		"WHERE pg_catalog.current_setting('synchronous_standby_names') <> ''"
 
 	noSuchCursor      = "34000"
 	noSuchSavepoint   = "3B001"

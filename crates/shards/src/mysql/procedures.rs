@@ -75,12 +75,14 @@ fn check(shard: &str, cluster: &Connection, session: &Session) -> String {
 
 /// Gives the tag for the branch's XID. No server sees a deadlock across databases, so the default timeouts, of 50 s for
 /// a row and a year for a table, are shortened until the prepare. The timeouts differ, so that one side often survives.
+///
+/// An SDK that restores both after a rollback says so by leaving the identity null, for [`mark`] to check.
 fn begin(tag: &str) -> String {
     format!(
         "CALL gavel_check_branch(shard, cluster, identity);
         SET @gavel_lock_wait = COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout);
         IF @gavel_lock_wait = 50 THEN SET innodb_lock_wait_timeout = IF(RAND() < 0.5, 1, 2); END IF;
-        SET @gavel_table_wait = COALESCE(@gavel_table_wait, @@lock_wait_timeout);
+        SET @gavel_table_wait = IF(identity IS NULL, COALESCE(@gavel_table_wait, @@lock_wait_timeout), NULL);
         IF @gavel_table_wait = 31536000 THEN SET lock_wait_timeout = IF(RAND() < 0.5, 1, 2); END IF;
         SELECT '{tag}' AS tag;"
     )

@@ -2,11 +2,17 @@
 -- branch may hold any.
 
 -- Fails unless this database's adapter would end a branch that `owner` prepared. SDKs report GV100 as `invalid`.
+-- With no owner it follows the prepare, and only awaits the standbys. Release 0.4.0's takes that call too, and an SDK may
+-- be upgraded before its adapter.
 CREATE OR REPLACE FUNCTION gavel.check_branch(shard text, cluster text, identity numeric, owner name) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     here gavel.branch_settings;
 BEGIN
+    IF owner IS NULL THEN
+        PERFORM gavel.await_standbys();
+        RETURN;
+    END IF;
     SELECT * INTO here FROM gavel.branch_settings;
     IF here.shard <> shard THEN
         RAISE 'this connection is to the database of shard "%", and not "%"; join each shard with a connection to its own',
@@ -59,7 +65,7 @@ END $$;
 CREATE OR REPLACE FUNCTION gavel.mark_branch(shard text, cluster text, identity numeric, branch text, owner name DEFAULT current_user)
 RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM gavel.check_branch(shard, cluster, identity, owner);
+    PERFORM gavel.check_branch(shard, cluster, identity, coalesce(owner, session_user));
     -- An SDK that will ask for no proof afterwards at least prepares nothing while the standbys are gone.
     IF current_setting('gavel.awaits_standbys', true) IS DISTINCT FROM 'on' THEN
         PERFORM gavel.await_standbys();
@@ -72,7 +78,7 @@ BEGIN
 END $$;
 REVOKE EXECUTE ON FUNCTION gavel.mark_branch FROM PUBLIC;
 
--- Called just after PREPARE TRANSACTION, which succeeds even if its wait for the synchronous standbys is cancelled.
+-- PREPARE TRANSACTION succeeds even if its wait for the synchronous standbys is cancelled.
 -- Returns once enough of them have flushed all that this server has. SDKs try again after its error.
 CREATE OR REPLACE FUNCTION gavel.await_standbys() RETURNS void LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp AS $$
@@ -99,4 +105,4 @@ BEGIN
 END $$;
 
 -- Whatever the role's default privileges.
-GRANT EXECUTE ON FUNCTION gavel.check_branch, gavel.begin_branch, gavel.forbid_commit, gavel.await_standbys TO PUBLIC;
+GRANT EXECUTE ON FUNCTION gavel.check_branch, gavel.begin_branch, gavel.forbid_commit TO PUBLIC;

@@ -60,7 +60,9 @@ class MysqlBranch(Branch):
         if len(first.encode()) > _QUALIFIER_BYTES:
             detail = f"with MySQL, the shard that is joined first needs a name of at most {_QUALIFIER_BYTES} bytes"
             raise Invalid("invalid", detail)
-        tag = await self._execute(f"CALL gavel_begin_branch({self._arguments()})")
+        tag = await self._execute(
+            f"CALL gavel_begin_branch({_literal(self.shard)}, {_literal(self._owner.cluster)}, NULL)"
+        )
         self._xid = f"{_literal(f'{uuid}.{lineage}.{tag}')}, {_literal(first)}, {_FORMAT_ID}"
         self._needs_undo = True
         await self._execute(f"XA START {self._xid}")

@@ -11,10 +11,10 @@ _GUARD = "gavel_branch"
 but only the savepoint can be looked for once a statement has failed."""
 _PROMISE_PROOF = "SET LOCAL gavel.awaits_standbys = on"
 _PROOF = (
-    "DO $$ BEGIN IF pg_catalog.current_setting('synchronous_standby_names') <> '' "
-    "AND pg_catalog.to_regproc('gavel.await_standbys') IS NOT NULL THEN PERFORM gavel.await_standbys(); END IF; END $$"
+    "SELECT gavel.check_branch(NULL, NULL, NULL, NULL) "
+    "WHERE pg_catalog.current_setting('synchronous_standby_names') <> ''"
 )
-"""A prepare succeeds even if its wait for the synchronous standbys is cancelled. An older adapter has no proof."""
+"""A prepare succeeds even if its wait for the synchronous standbys is cancelled."""
 _NO_CURSOR, _NO_SAVEPOINT, _NO_TRANSACTION, _FAILED_TRANSACTION = "34000", "3B001", "25P01", "25P02"
 _NO_ADAPTER = "this database takes no branches; check the connection, and start shard {shard!r} there with --branches"
 _CURES_AT_JOIN = {

@@ -44,7 +44,8 @@ final class MysqlBranch extends Branch {
     try {
       String tag;
       try (Statement statement = connection.createStatement();
-          ResultSet row = statement.executeQuery("CALL gavel_begin_branch(" + where() + ")")) {
+          ResultSet row = statement.executeQuery(
+              "CALL gavel_begin_branch(" + literal(shard) + ", " + literal(cluster.getCluster()) + ", NULL)")) {
         row.next();
         tag = row.getString(1);
       }

@@ -13,9 +13,9 @@ final class PostgresBranch extends Branch {
   private static final String GUARD =
       "DECLARE gavel_branch NO SCROLL CURSOR WITH HOLD FOR SELECT gavel.forbid_commit(); SAVEPOINT gavel_branch";
   private static final String PROMISE_PROOF = "SET LOCAL gavel.awaits_standbys = on";
-  /** A prepare succeeds even if its wait for the synchronous standbys is cancelled. An older adapter has no proof. */
-  private static final String PROOF = "DO $$ BEGIN IF pg_catalog.current_setting('synchronous_standby_names') <> '' "
-      + "AND pg_catalog.to_regproc('gavel.await_standbys') IS NOT NULL THEN PERFORM gavel.await_standbys(); END IF; END $$";
+  /** A prepare succeeds even if its wait for the synchronous standbys is cancelled. */
+  private static final String PROOF = "SELECT gavel.check_branch(NULL, NULL, NULL, NULL) "
+      + "WHERE pg_catalog.current_setting('synchronous_standby_names') <> ''";
   private static final String NO_SUCH_CURSOR = "34000";
   private static final String TRANSACTION_HAS_FAILED = "25P02";
   private static final Set<String> NO_SUCH_SAVEPOINT = Set.of("3B001", "25P01");
