@@ -242,6 +242,18 @@ def test_an_sdk_that_would_not_restore_the_wait_for_tables_keeps_its_own(bank: B
 
 
 @on_mysql
+def test_a_session_whose_saved_timeouts_began_as_null_goes_on(bank: Bank, control: gavel.Client) -> None:
+    """As when a branch has begun under one release's procedures, and ended under another's."""
+    bank.open(*NEVER)
+    with bank.b.connect() as connection:
+        connection.cursor().execute("SET @gavel_lock_wait = NULL, @gavel_table_wait = NULL")
+        for _ in range(2):
+            with pytest.raises(ZeroDivisionError):
+                control.run_transaction(lambda tx: (tx.join(bank.b.shard, connection), 1 / 0))
+            assert control.run_transaction(writer(bank.b, connection)).committed
+
+
+@on_mysql
 def test_the_mysql_adapter_outlasts_any_error_of_the_servers(bank: Bank, control: gavel.Client) -> None:
     bank.open(*NEVER)
     apply_alone(bank.b, control)

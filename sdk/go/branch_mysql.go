@@ -18,9 +18,9 @@ import (
 const (
 	xaFormat       = 1734440549
 	qualifierBytes = 64
-	restoreSession = "SET innodb_lock_wait_timeout = COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout), " +
-		"@gavel_lock_wait = NULL, " +
-		"lock_wait_timeout = COALESCE(@gavel_table_wait, @@lock_wait_timeout), @gavel_table_wait = NULL"
+	restoreSession = "SET innodb_lock_wait_timeout = CAST(COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout) AS UNSIGNED), " +
+		"lock_wait_timeout = CAST(COALESCE(@gavel_table_wait, @@lock_wait_timeout) AS UNSIGNED), " +
+		"@gavel_lock_wait = NULL, @gavel_table_wait = NULL"
 	noPrivilege = "this user may not join a branch; run `GRANT EXECUTE, INSERT ON DATABASE.* TO USER`"
 
 	mysqlRefusal = 50100

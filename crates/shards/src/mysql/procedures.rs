@@ -77,12 +77,14 @@ fn check(shard: &str, cluster: &Connection, session: &Session) -> String {
 /// a row and a year for a table, are shortened until the prepare. The timeouts differ, so that one side often survives.
 ///
 /// An SDK that restores both after a rollback says so by leaving the identity null, for [`mark`] to check.
+/// The casts are needed since a variable that is first set to null holds text from then on.
 fn begin(tag: &str) -> String {
     format!(
         "CALL gavel_check_branch(shard, cluster, identity);
-        SET @gavel_lock_wait = COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout);
+        SET @gavel_lock_wait = CAST(COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout) AS UNSIGNED);
         IF @gavel_lock_wait = 50 THEN SET innodb_lock_wait_timeout = IF(RAND() < 0.5, 1, 2); END IF;
-        SET @gavel_table_wait = IF(identity IS NULL, COALESCE(@gavel_table_wait, @@lock_wait_timeout), NULL);
+        SET @gavel_table_wait = IF(identity IS NULL,
+            CAST(COALESCE(@gavel_table_wait, @@lock_wait_timeout) AS UNSIGNED), NULL);
         IF @gavel_table_wait = 31536000 THEN SET lock_wait_timeout = IF(RAND() < 0.5, 1, 2); END IF;
         SELECT '{tag}' AS tag;"
     )
@@ -121,8 +123,8 @@ fn mark(tag: &str) -> String {
             IF logged = {LOGGED_WRITES} THEN SET refusal = '{FILTERED}'; {REFUSE}; END IF;
             SET @gavel_logged_{tag} = TRUE;
         END IF;
-        SET innodb_lock_wait_timeout = @gavel_lock_wait, @gavel_lock_wait = NULL,
-            lock_wait_timeout = COALESCE(@gavel_table_wait, @@lock_wait_timeout), @gavel_table_wait = NULL,
+        SET innodb_lock_wait_timeout = CAST(@gavel_lock_wait AS UNSIGNED), @gavel_lock_wait = NULL,
+            lock_wait_timeout = CAST(COALESCE(@gavel_table_wait, @@lock_wait_timeout) AS UNSIGNED), @gavel_table_wait = NULL,
             @gavel_awaits_replica = awaits_replica IS TRUE;"
     )
 }

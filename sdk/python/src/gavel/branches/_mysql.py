@@ -10,8 +10,9 @@ from ._drivers import MYSQL_PACKAGES, Driver, Execute
 _FORMAT_ID = 1_734_440_549
 _QUALIFIER_BYTES = 64
 _RESTORE = (
-    "SET innodb_lock_wait_timeout = COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout), @gavel_lock_wait = NULL, "
-    "lock_wait_timeout = COALESCE(@gavel_table_wait, @@lock_wait_timeout), @gavel_table_wait = NULL"
+    "SET innodb_lock_wait_timeout = CAST(COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout) AS UNSIGNED), "
+    "lock_wait_timeout = CAST(COALESCE(@gavel_table_wait, @@lock_wait_timeout) AS UNSIGNED), "
+    "@gavel_lock_wait = NULL, @gavel_table_wait = NULL"
 )
 _REFUSAL, _NO_PROCEDURE, _UNKNOWN_XID, _WRONG_STATE = 50100, 1305, 1397, 1399
 _CONFLICTS = (1205, 1213, 1613, 1614)

@@ -24,8 +24,9 @@ final class MysqlBranch extends Branch {
       1370, "this user may not join a branch; run `GRANT EXECUTE, INSERT ON DATABASE.* TO USER`",
       1400, "this connection is in a transaction already; join it first");
   private static final String RESTORE_TIMEOUT =
-      "SET innodb_lock_wait_timeout = COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout), @gavel_lock_wait = NULL, "
-          + "lock_wait_timeout = COALESCE(@gavel_table_wait, @@lock_wait_timeout), @gavel_table_wait = NULL";
+      "SET innodb_lock_wait_timeout = CAST(COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout) AS UNSIGNED), "
+          + "lock_wait_timeout = CAST(COALESCE(@gavel_table_wait, @@lock_wait_timeout) AS UNSIGNED), "
+          + "@gavel_lock_wait = NULL, @gavel_table_wait = NULL";
 
   /** Set once the transaction has started. */
   private String xid;
