@@ -3,7 +3,8 @@
 In the control, the function has joined through `database/sql`.
 """
 
-from ..rig import ROOT, Cluster, expect, need, shell
+from ..marks import ROOT
+from ..rig import Cluster, expect, need, shell
 from ..rig.databases import open_for_branches, sql, start_postgres, url
 
 CORES, SECONDS = 1, 5

@@ -5,7 +5,8 @@ In the control, the rows are those of a plain query.
 
 from pathlib import Path
 
-from ..rig import ROOT, Cluster, expect, spawn, until, within
+from ..marks import ROOT
+from ..rig import Cluster, expect, spawn, until, within
 from ..rig.databases import open_for_branches, start_postgres, url
 
 CORES, SECONDS = 1, 12

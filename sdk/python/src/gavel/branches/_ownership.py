@@ -30,7 +30,7 @@ _FOREIGN = (
 
 @dataclasses.dataclass
 class Setup:
-    """How a connection was when a `run_transaction` first joined it. A rollback can undo that, unknown to the program."""
+    """How a connection was at its first join in a `run_transaction`. A rollback can silently undo that."""
 
     options: dict[str, object] | None = None
     isolation: int | None = None
