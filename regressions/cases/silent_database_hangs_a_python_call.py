@@ -27,7 +27,7 @@ def test() -> None:
             return super().execute(query, *arguments, **options)
 
     client, shop = gavel.Client(cluster.replicas[0].address), psycopg.connect(url("shop"), cursor_factory=Cursor)
-    client.run_transaction(lambda tx: None)  # So that the short deadline need not cover its connecting.
+    client.enqueue("default")  # So that the short deadline need not cover its connecting.
     call = threading.Thread(target=lambda: client.run_transaction(lambda tx: tx.join("shop", shop), deadline=4))
     call.daemon = True
     call.start()
