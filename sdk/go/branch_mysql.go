@@ -18,9 +18,9 @@ import (
 const (
 	xaFormat       = 1734440549
 	qualifierBytes = 64
-	restoreSession = "SET innodb_lock_wait_timeout = COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout), " +
-		"@gavel_lock_wait = NULL, " +
-		"lock_wait_timeout = COALESCE(@gavel_table_wait, @@lock_wait_timeout), @gavel_table_wait = NULL"
+	restoreSession = "SET innodb_lock_wait_timeout = CAST(COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout) AS UNSIGNED), " +
+		"lock_wait_timeout = CAST(COALESCE(@gavel_table_wait, @@lock_wait_timeout) AS UNSIGNED), " +
+		"@gavel_lock_wait = NULL, @gavel_table_wait = NULL"
 	noPrivilege = "this user may not join a branch; run `GRANT EXECUTE, INSERT ON DATABASE.* TO USER`"
 
 	mysqlRefusal = 50100
@@ -77,7 +77,7 @@ func (m *mysqlBranch) begin(ctx context.Context, tx *Tx, b *branch, isolation st
 		return &Error{Code: Invalid, Detail: detail}
 	}
 	var tag string
-	if err := m.conn.QueryRowContext(ctx, fmt.Sprintf("CALL gavel_begin_branch(%s)", m.owner(tx, b))).Scan(&tag); err != nil {
+	if err := m.conn.QueryRowContext(ctx, fmt.Sprintf("CALL gavel_begin_branch(X'%x', X'%x', NULL)", b.shard, tx.cluster)).Scan(&tag); err != nil {
 		return withMySQLCure(err)
 	}
 	m.xid = fmt.Sprintf("X'%x', X'%x', %d", name[0]+"."+name[1]+"."+tag, name[2], xaFormat)
