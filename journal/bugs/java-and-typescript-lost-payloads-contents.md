@@ -10,6 +10,7 @@ Found by a tester, on real processes, with no fault. The fourth row was found by
 | A loop that reused one map for parcels 1, 2 and 3 sent 3, 3 and 3 | Java's specs held a reference until they were sent. TypeScript's batches spread their iterable first, and encoded each item at its turn | `Given` encodes as the spec is made, and a batch encodes each item as it is yielded |
 
 The first fix sorted whatever did not report `Spliterator.ORDERED`. A tester showed that `EnumMap`'s views, a `TreeMap`'s ranges and `CopyOnWriteArraySet` have an order and do not say so. Only `Set.of` and hash sets are sorted now, since a lost order is worse than a refused retry.
+The same tester found that wrapping every collection's serializer dropped the type ids of a property's members. Only sets are wrapped now, and as containers.
 
 [The decision](../decisions/when-java-encodes-a-payload.md) has the options for the last. Tests: `ValuesTest`, and `test_typescript_values.py`.
 

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
+import java.util.Set;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.JacksonModule;
@@ -82,7 +83,7 @@ final class Encoder {
     @Override
     public ValueSerializer<?> modifyCollectionSerializer(
         SerializationConfig config, CollectionType type, BeanDescription.Supplier bean, ValueSerializer<?> usual) {
-      return new SortingSerializer(usual);
+      return type.isTypeOrSubTypeOf(Set.class) ? new SortingSerializer(usual, type.getContentType()) : usual;
     }
 
     private static boolean hasState(Class<?> type) {

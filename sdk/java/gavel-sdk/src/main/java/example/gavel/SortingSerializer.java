@@ -10,22 +10,27 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.type.WritableTypeId;
+import tools.jackson.databind.BeanProperty;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.jsontype.TypeSerializer;
-import tools.jackson.databind.ser.std.DelegatingSerializer;
+import tools.jackson.databind.ser.std.StdContainerSerializer;
 
 /**
  * Writes a set that has no order of its own in the order of its members' JSON. The JVM draws the order of
  * {@code Set.of}, and of a hash set of enums, at each start, which would make a program's retry another request.
  */
-final class SortingSerializer extends DelegatingSerializer {
+final class SortingSerializer extends StdContainerSerializer<Object> {
   private static final JsonMapper CANONICAL = JsonMapper.builder().enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED).build();
   /** {@code Set.of}, the keys of {@code Map.of}, and hash tables. They are named, since many sets have an order and do not say so. */
   private static final Pattern UNORDERED = Pattern.compile(
       "java.util.(ImmutableCollections.Set.*|AbstractMap.1|(concurrent.Concurrent|Identity|Weak)?HashMap.KeySpliterator)");
+
+  private final ValueSerializer<Object> usual;
+  private final JavaType contentType;
 
   /** The cluster ignores the order of an object's members, and so does {@code key}. */
   private record Member(String json, String key) {
@@ -42,20 +47,54 @@ final class SortingSerializer extends DelegatingSerializer {
     }
   }
 
-  SortingSerializer(ValueSerializer<?> usual) {
-    super(usual);
+  @SuppressWarnings("unchecked")
+  SortingSerializer(ValueSerializer<?> usual, JavaType contentType) {
+    super(Set.class);
+    this.usual = (ValueSerializer<Object>) usual;
+    this.contentType = contentType;
   }
 
   @Override
-  protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> usual) {
-    return new SortingSerializer(usual);
+  public void resolve(SerializationContext context) {
+    usual.resolve(context);
+  }
+
+  @Override
+  public ValueSerializer<?> createContextual(SerializationContext context, BeanProperty property) {
+    return new SortingSerializer(usual.createContextual(context, property), contentType);
+  }
+
+  /** Jackson gives a property's own {@code JsonTypeInfo} only to a container's serializer, which is why this is one. */
+  @Override
+  protected StdContainerSerializer<?> _withValueTypeSerializer(TypeSerializer types) {
+    return usual instanceof StdContainerSerializer<?> it ? new SortingSerializer(it.withValueTypeSerializer(types), contentType) : this;
+  }
+
+  @Override
+  public JavaType getContentType() {
+    return contentType;
+  }
+
+  @Override
+  public ValueSerializer<?> getContentSerializer() {
+    return usual instanceof StdContainerSerializer<?> it ? it.getContentSerializer() : null;
+  }
+
+  @Override
+  public boolean hasSingleElement(Object value) {
+    return ((Set<?>) value).size() == 1;
+  }
+
+  @Override
+  public boolean isEmpty(SerializationContext context, Object value) {
+    return usual.isEmpty(context, value);
   }
 
   @Override
   public void serialize(Object value, JsonGenerator generator, SerializationContext context) {
     List<Member> members = sorted(value, context);
     if (members == null) {
-      super.serialize(value, generator, context);
+      usual.serialize(value, generator, context);
       return;
     }
     generator.writeStartArray(value);
@@ -67,7 +106,7 @@ final class SortingSerializer extends DelegatingSerializer {
   public void serializeWithType(Object value, JsonGenerator generator, SerializationContext context, TypeSerializer types) {
     List<Member> members = sorted(value, context);
     if (members == null) {
-      super.serializeWithType(value, generator, context, types);
+      usual.serializeWithType(value, generator, context, types);
       return;
     }
     WritableTypeId id = types.writeTypePrefix(generator, context, types.typeId(value, JsonToken.START_ARRAY));
@@ -77,12 +116,14 @@ final class SortingSerializer extends DelegatingSerializer {
 
   /** Null if it is to be written as usual. */
   private List<Member> sorted(Object value, SerializationContext context) {
-    if (!lacksOrder(value)) {
+    // An object that has an id must be written before any reference to it.
+    if (!lacksOrder(value)
+        || ((Set<?>) value).stream().anyMatch(it -> it != null && context.findValueSerializer(it.getClass()).usesObjectId())) {
       return null;
     }
     var text = new StringWriter();
     try (JsonGenerator apart = context.createGenerator(text)) {
-      super.serialize(value, apart, context);
+      usual.serialize(value, apart, context);
     }
     String json = text.toString();
     var members = new ArrayList<Member>();

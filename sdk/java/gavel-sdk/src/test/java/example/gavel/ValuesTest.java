@@ -44,6 +44,9 @@ class ValuesTest {
 
   record Drawing(Set<Shape> shapes, Set<String> tags) {}
 
+  record Plan(@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME) List<Object> list,
+      @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME) Set<Object> set) {}
+
   static class Secretive {
     Object content;
 
@@ -169,6 +172,15 @@ class ValuesTest {
         route.headMap(4).values())) {
       assertEquals("[3,1,2]", sent(ordered));
     }
+  }
+
+  @Test
+  void aPropertysMembersKeepTheirTypes() {
+    var plan = new Plan(List.of(new Ping(), new Pair(1, 2)), new LinkedHashSet<>(List.of(new Pair(1, 2), new Ping())));
+    String usual = JsonMapper.shared().writeValueAsString(plan);
+    assertTrue(usual.contains("Pair"));
+    assertEquals(usual, sent(plan));
+    assertEquals(usual, sent(new Plan(plan.list(), Set.copyOf(plan.set()))));
   }
 
   @Test
