@@ -26,7 +26,9 @@ impl Referee {
                         attempts.keys().all(|&attempt| attempt <= status.attempts),
                         "{key}'s attempts must be on record"
                     );
-                    if let JobState::Succeeded(result) = status.state {
+                    if let JobState::Succeeded(result) = status.state
+                        && !(result.is_empty() && self.is_completed_by_a_verdict(key))
+                    {
                         let last = attempts.get(&status.attempts).map(u64::to_string);
                         assert_eq!(last.map(Into::into), Some(result), "only {key}'s last attempt may complete it");
                     }

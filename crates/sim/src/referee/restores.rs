@@ -265,6 +265,16 @@ impl Referee {
         assert!(waits || !doubts.iter().any(has_won), "a doubt may complete {key}, so it must wait for the verdict");
     }
 
+    /// Whether the operator has committed a transaction from after a backup that completes this job.
+    pub(super) fn is_completed_by_a_verdict(&self, job: &str) -> bool {
+        self.keys.by_origin.iter().any(|(origin, submission)| {
+            let completion = submission.transaction().and_then(|spec| spec.completes.as_ref());
+            submission.is_lost
+                && completion.is_some_and(|it| it.job_key == job)
+                && self.restores.verdicts.contains(&(origin.key.clone(), true))
+        })
+    }
+
     pub(super) fn note_act_for_lost_cluster(&mut self, origin: &Origin) {
         self.count("acts for lost clusters");
         if !self.keys.by_origin[origin].is_lost {

@@ -85,12 +85,23 @@ impl State {
         self.finish_job(slot, JobState::Succeeded(Default::default()), None);
     }
 
+    /// Only a job that has started keeps its concurrency key through a delay. The lost cluster did start this one.
+    fn put_off_for_verdict(&mut self, slot: Slot) {
+        let (job, phase) = (&self.jobs.rows[slot], self.waiting(LOOK_AGAIN_AFTER));
+        let Some(key) = job.concurrency_id().filter(|_| job.attempts == 0) else { return self.set_phase(slot, phase) };
+        self.change_job(slot, |job| {
+            (job.attempts, job.phase) = (1, phase);
+            job.setbacks.get_or_insert_default().uncharged = 1;
+        });
+        self.note_key_started(key);
+    }
+
     /// Returns whether a ready job must not start. It is then no longer ready.
     #[inline]
     pub(crate) fn divert_for_verdict(&mut self, slot: Slot) -> bool {
         match self.jobs.verdicts.standing(|| self.jobs.rows[slot].first_id()) {
             None => return false,
-            Some(Standing::InDoubt) => self.set_phase(slot, self.waiting(LOOK_AGAIN_AFTER)),
+            Some(Standing::InDoubt) => self.put_off_for_verdict(slot),
             Some(Standing::Completed) => self.finish_by_verdict(slot),
         }
         true

@@ -25,6 +25,8 @@ enum Event {
     Remove(usize),
     Settle(bool),
     Idle,
+    /// A worker runs what it is given, and leaves.
+    Work,
     Backup,
     Restore,
 }
@@ -42,6 +44,7 @@ fn event() -> impl Strategy<Value = Event> {
         1 => shard().prop_map(Event::Remove),
         4 => any::<bool>().prop_map(Event::Settle),
         4 => Just(Event::Idle),
+        2 => Just(Event::Work),
         4 => Just(Event::Backup),
         6 => Just(Event::Restore),
     ]
@@ -58,6 +61,10 @@ impl Cluster {
     fn new(version: ClusterVersion, steps_per_entry: usize) -> Self {
         let mut log = Log::at_version(version);
         log.configure(|settings| settings.steps_per_entry = steps_per_entry);
+        // Listed parts may name the first.
+        for key in ["j", "k"] {
+            log.enqueue(key, JobSpec { concurrency: sharing("line", 1), ..job_in("q") });
+        }
         let grants = SHARDS.map(|name| open_for_branches(&mut log, name, 1, 0));
         Self { log, grants, backup: None, incarnation: 1 }
     }
@@ -122,10 +129,16 @@ impl Cluster {
             }
             Event::Settle(commit) => self.settle(commit),
             Event::Idle => _ = log.finish_due_work(),
+            Event::Work => {
+                let worker = log.worker("w", &["q"], 1);
+                log.finish_due_work();
+                log.end(worker, 1, failure());
+                log.run(Command::WorkerReport(worker, WorkerReport { endings: Default::default(), goodbye: true }));
+            }
             Event::Backup => self.backup = Some(log.backup()),
             Event::Restore => {
                 let backup = self.backup.get_or_insert_with(|| log.backup()).clone();
-                log.restore_from(backup, plan(log));
+                log.restore_from(backup, RestorePlan { rerun_jobs: true, ..plan(log) });
                 log.reopen();
                 (0..SHARDS.len()).for_each(|at| self.restart(at, false));
             }

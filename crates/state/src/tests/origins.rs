@@ -106,11 +106,12 @@ fn a_transaction_from_before_the_raise_has_no_origin_at_any_shard() {
     assert_ne!(prepare_at(&log, a).context, before);
 }
 
-/// The backup has the job `pay`. The lost cluster then began a transaction on a and b that would complete it.
+/// The backup has the job `pay`, and `next` in line behind it. The lost cluster then began a transaction on a and b that would complete it.
 fn lose_a_completion(rerun_jobs: bool) -> (Log, Delivery) {
     let mut log = Log::raised();
     let [a, ..] = ["a", "b", "c"].map(|name| log.shard(name));
-    log.enqueue("pay", job_in("q"));
+    log.enqueue("pay", JobSpec { concurrency: sharing("account", 1), ..job_in("q") });
+    log.enqueue("next", JobSpec { concurrency: sharing("account", 1), ..job_in("other") });
     let backup = log.backup();
     log.worker("w", &["q"], 1);
     let token = log.dispatched()[0].token;
@@ -139,6 +140,8 @@ fn a_job_that_a_stray_would_complete_does_not_start_until_that_is_aborted() {
         assert_eq!(has_succeeded(&log), commit);
         log.wait(seconds(5));
         assert_eq!(log.started().len(), usize::from(!commit));
+        log.worker("other", &["other"], 1);
+        assert_eq!(log.job("next") == Some(JobState::Running), commit, "it waits for the key until `pay` has ended");
     }
 }
 

@@ -197,7 +197,7 @@ class Link:
         self.poll()
 
     def _is_from_before_a_restore(self, frame: pb.Replies) -> bool:
-        """A gateway of 0.4.0 does not check, and a `Hello` may have left before the restored cluster's `Welcome` came."""
+        """A gateway of 0.4.0 does not check, and a `Hello` may leave before the restored cluster's `Welcome` comes."""
         least = self.onward.least_lineage
         return least > 1 and any(it.HasField("welcome") and it.welcome.lineage < least for it in frame.items)
 
