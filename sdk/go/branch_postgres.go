@@ -1,6 +1,6 @@
 package gavel
 
-// A branch on PostgreSQL. Its SQL is that of the adapter's postgres/branches/schema.sql.
+// A branch on PostgreSQL. Its SQL is that of the adapter's postgres/branches/joins.sql.
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"reflect"
 	"strings"
+	"sync/atomic"
 )
 
 const (
@@ -16,6 +17,19 @@ const (
 	declareGuard = "DECLARE gavel_branch NO SCROLL CURSOR WITH HOLD FOR SELECT gavel.forbid_commit(); SAVEPOINT gavel_branch"
 	closeGuard   = "CLOSE gavel_branch"
 	noAdapter    = "this database takes no branches; check the connection, and start its shard with --branches"
+
+	// A prepare succeeds even if its wait for the synchronous standbys is cancelled.
+	promiseProof = "SET LOCAL gavel.awaits_standbys = on"
+	proof        = "SELECT gavel.check_branch(NULL, NULL, NULL, NULL) " +
+		"WHERE pg_catalog.current_setting('synchronous_standby_names') <> ''"
+
+	// The join has taken the snapshot, so at these levels the branch would not see what a lock's last holder wrote.
+	// The check fails by a cast, since the role may not be allowed PL/pgSQL.
+	lateLock  = "the join took the snapshot before LOCK TABLE was granted; lock tables at READ COMMITTED"
+	checkLock = "SELECT (CASE WHEN pg_catalog.current_setting('transaction_isolation') IN ('repeatable read', 'serializable') " +
+		"AND %s THEN '" + lateLock + "' END)::int; "
+	holdsTableLock = "EXISTS (SELECT FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() AND " +
+		"locktype = 'relation' AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock'))"
 
 	noSuchCursor      = "34000"
 	noSuchSavepoint   = "3B001"
@@ -37,6 +51,29 @@ var (
 
 type postgresBranch struct {
 	gid string // the name that it is prepared under, as SQL
+	// hidesSQL says that the function's statements do not pass through screen.
+	hidesSQL bool
+	first    atomic.Pointer[string] // see firstOf
+}
+
+// screen returns the SQL to send for one of the function's queries.
+func (p *postgresBranch) screen(query string) string {
+	if p.first.Load() == nil {
+		if first := firstOf(query); first != "" {
+			p.first.CompareAndSwap(nil, &first)
+		}
+	}
+	return harmless(query)
+}
+
+// lockCheck returns the SQL, if any, that refuses a LOCK which has come too late for the snapshot.
+func (p *postgresBranch) lockCheck() string {
+	if first := p.first.Load(); first != nil && *first == "lock" {
+		return fmt.Sprintf(checkLock, "true")
+	} else if p.hidesSQL {
+		return fmt.Sprintf(checkLock, holdsTableLock)
+	}
+	return ""
 }
 
 func (p *postgresBranch) owner(tx *Tx, b *branch) string {
@@ -50,8 +87,8 @@ func (p *postgresBranch) begin(ctx context.Context, tx *Tx, b *branch, isolation
 
 func (p *postgresBranch) prepare(ctx context.Context, tx *Tx, b *branch, place int) error {
 	p.gid = literal(fmt.Sprintf("gavel-branch:%d:%s", place, tx.name))
-	mark := fmt.Sprintf("SELECT gavel.mark_branch(%s, %s)", p.owner(tx, b), literal(tx.name))
-	err := b.exec(ctx, fmt.Sprintf("%s; %s; PREPARE TRANSACTION %s", closeGuard, mark, p.gid))
+	mark := p.lockCheck() + fmt.Sprintf("SELECT gavel.mark_branch(%s, %s)", p.owner(tx, b), literal(tx.name))
+	err := b.exec(ctx, fmt.Sprintf("%s; %s; %s; PREPARE TRANSACTION %s; %s", closeGuard, promiseProof, mark, p.gid, proof))
 	// Any other error of the server's comes after the cursor has been found.
 	if state := sqlState(err); err == nil || (state != "" && state != noSuchCursor && state != failedTransaction) {
 		b.continuity = intact
@@ -110,6 +147,8 @@ func withCure(err error, cures map[string]string) error {
 		return err
 	case found.SQLState() == "GV100":
 		return &Error{Code: Invalid, Detail: fieldOf(found, "Message"), cause: err}
+	case strings.Contains(fieldOf(found, "Message"), lateLock):
+		return &Error{Code: Invalid, Detail: lateLock, cause: err}
 	case cures[found.SQLState()] != "":
 		return &Error{Code: Invalid, Detail: cures[found.SQLState()], cause: err}
 	}

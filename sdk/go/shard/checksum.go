@@ -17,6 +17,8 @@ var (
 	sumKey         = []byte("sum")
 	// The bbolt transaction that saved the sum. If another has followed, an older SDK has had the file.
 	savedByKey = []byte("saved-by")
+	// The checksum of those two, or damage to them would pass for the work of an older SDK.
+	sealKey = []byte("seal")
 
 	crcTable   = crc64.MakeTable(crc64.ECMA)
 	errDamaged = errors.New("the shard's file is damaged; put back a sound copy, or move it away and see AcceptDataLoss")
@@ -44,7 +46,18 @@ func saveChecksum(tx *bbolt.Tx, sum uint64) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(saved.Put(sumKey, bigEndian(sum)), saved.Put(savedByKey, bigEndian(uint64(tx.ID()))))
+	encoded, savedBy := bigEndian(sum), bigEndian(uint64(tx.ID()))
+	seal := bigEndian(entryChecksum(savedBy, encoded))
+	return errors.Join(saved.Put(sumKey, encoded), saved.Put(savedByKey, savedBy), saved.Put(sealKey, seal))
+}
+
+// hasBrokenSeal is also true of a sound file that an SDK with checksums but no seals wrote last.
+func hasBrokenSeal(tx *bbolt.Tx) bool {
+	saved := tx.Bucket(checksumBucket)
+	if saved == nil || saved.Get(sealKey) == nil {
+		return false
+	}
+	return !bytes.Equal(saved.Get(sealKey), bigEndian(entryChecksum(saved.Get(savedByKey), saved.Get(sumKey))))
 }
 
 // verifyPages must precede any write: a damaged list of free pages would have that overwrite a page in use.
@@ -70,7 +83,7 @@ func verify(data *bbolt.Bucket) ([]span, error) {
 		return nil, err
 	}
 	sum := sumOf(cut.spans)
-	if saved, isCurrent := savedChecksum(data.Tx()); isCurrent && saved != sum {
+	if saved, isCurrent := savedChecksum(data.Tx()); saved != sum && (isCurrent || hasBrokenSeal(data.Tx())) {
 		return nil, fmt.Errorf("%w (its data does not match its checksum)", errDamaged)
 	}
 	return cut.spans, saveChecksum(data.Tx(), sum)

@@ -24,6 +24,8 @@ use crate::{
 
 /// How long an idle worker that is shutting down waits for a cluster that does not answer.
 const FAREWELL_WAIT: Duration = Duration::from_secs(2);
+/// How much longer it then gives its last words to get out.
+const LAST_WORDS_WAIT: Duration = Duration::from_millis(250);
 /// If a job has waited this long for a thread, the worker asks for no more until it has one.
 const STARVED_AFTER: Duration = Duration::from_secs(1);
 const FOR_EVER: Duration = Duration::from_secs(10 * 365 * 86_400);
@@ -38,6 +40,7 @@ pub(super) struct Session {
     desk: Desk,
     slots: u32,
     grace: Duration,
+    grace_ends: Arc<Notify>,
     /// Told when a program's timeout is due. None if the handlers are not programs.
     due: Option<Arc<Notify>>,
     /// When it made a claim to learn whether the cluster works, if that has yet to be granted.
@@ -78,13 +81,14 @@ struct Accepted {
 
 impl Session {
     pub(super) fn new(worker: Worker, starts: Arc<Starts>) -> Self {
-        let Worker { line, name, queues, slots, grace, runs_programs, .. } = worker;
+        let Worker { line, name, queues, slots, grace, grace_ends, runs_programs, .. } = worker;
         let now = Instant::now();
         Self {
             line,
             desk: Desk::of(Claimant::starting_now(&name), queues, slots).ending_attempts(),
             slots,
             grace,
+            grace_ends,
             due: runs_programs.then(Arc::default),
             probed_at: None,
             is_returning: false,
@@ -114,11 +118,26 @@ impl Session {
             return drained;
         }
 
-        self.phase = Phase::HandingBack;
+        self.begin_nothing_more();
         for accepted in self.unfinished.values() {
             accepted.handling.stop(outcome(Failure::handed_back(STOPPING)), STOPPING);
         }
-        timeout(FAREWELL_WAIT, self.drain()).await.unwrap_or(Ok(()))
+        // One that is slow to stop keeps the lease, or its job would be charged, and would run again beside it.
+        while !self.unfinished.is_empty() {
+            self.step().await?;
+        }
+        if let Ok(drained) = timeout(FAREWELL_WAIT, self.drain()).await {
+            return drained;
+        }
+        if !self.desk.is_open() {
+            self.say_goodbye().await;
+        }
+        Ok(())
+    }
+
+    fn begin_nothing_more(&mut self) {
+        self.phase = Phase::HandingBack;
+        self.desk.refuse_announced().into_iter().for_each(|message| self.line.send(message));
     }
 
     /// Waits until every job has been reported, and closes the session.
@@ -127,10 +146,8 @@ impl Session {
         loop {
             if !(self.desk.is_clear() && self.unfinished.is_empty()) {
                 last_busy = Instant::now();
-            } else if self.desk.is_open() {
+            } else if self.desk.is_open() || last_busy.elapsed() > FAREWELL_WAIT {
                 self.say_goodbye().await;
-                return Ok(());
-            } else if last_busy.elapsed() > FAREWELL_WAIT {
                 return Ok(());
             }
             self.step().await?;
@@ -139,9 +156,13 @@ impl Session {
 
     /// If the goodbye is lost, the lease ends the session instead.
     async fn say_goodbye(&mut self) {
+        let wait = if self.desk.is_open() { FAREWELL_WAIT } else { LAST_WORDS_WAIT };
+        if !self.desk.is_open() {
+            self.desk.last_words(self.slots).into_iter().for_each(|message| self.line.send(message));
+        }
         self.line.send(request::Body::WorkerReport(WorkerReport { endings: Vec::new(), goodbye: true }));
         let is_farewell = |event| matches!(event, Event::Message(reply::Body::SessionRefused(_)));
-        let _ = timeout(FAREWELL_WAIT, async { while !is_farewell(self.line.events.next().await) {} }).await;
+        let _ = timeout(wait, async { while !is_farewell(self.line.events.next().await) {} }).await;
     }
 
     /// Waits for one thing to happen, and deals with it. Nothing is lost if the future is dropped.
@@ -152,11 +173,15 @@ impl Session {
                 self.is_returning |= matches!(event, Event::Connected { .. });
                 let orders = self.desk.take_event(event)?;
                 self.obey(orders);
+                if self.phase == Phase::HandingBack {
+                    self.begin_nothing_more();
+                }
                 if self.due.is_some() && self.desk.is_open() {
                     self.time_programs_out();
                 }
             }
             Some(()) = async { self.due.as_ref()?.notified().await; Some(()) } => self.probe(),
+            () = self.grace_ends.notified(), if self.phase == Phase::Draining => self.begin_nothing_more(),
             ended = self.endings.next_many(usize::MAX) => self.report(ended),
             () = &mut self.heartbeat => self.report(Vec::new()),
         }

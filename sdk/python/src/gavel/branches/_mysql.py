@@ -10,16 +10,18 @@ from ._drivers import MYSQL_PACKAGES, Driver, Execute
 _FORMAT_ID = 1_734_440_549
 _QUALIFIER_BYTES = 64
 _RESTORE = (
-    "SET innodb_lock_wait_timeout = COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout), @gavel_lock_wait = NULL"
+    "SET innodb_lock_wait_timeout = CAST(COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout) AS UNSIGNED), "
+    "lock_wait_timeout = CAST(COALESCE(@gavel_table_wait, @@lock_wait_timeout) AS UNSIGNED), "
+    "@gavel_lock_wait = NULL, @gavel_table_wait = NULL"
 )
-_REFUSAL, _UNKNOWN_XID, _WRONG_STATE = 50100, 1397, 1399
+_REFUSAL, _NO_PROCEDURE, _UNKNOWN_XID, _WRONG_STATE = 50100, 1305, 1397, 1399
 _CONFLICTS = (1205, 1213, 1613, 1614)
 """A lock timeout and a deadlock, and the same as XA reports them."""
 _NO_ADAPTER = "this database takes no branches; check the connection, and start `gavel shard mysql` for {shard!r} there"
 _NO_PRIVILEGE = "this user may not join a branch; run `GRANT EXECUTE, INSERT ON DATABASE.* TO USER`"
 _CURES = {
     1046: "this connection has no default database; give it that of shard {shard!r}",
-    1305: _NO_ADAPTER,
+    _NO_PROCEDURE: _NO_ADAPTER,
     1142: _NO_PRIVILEGE,
     1370: _NO_PRIVILEGE,
     1400: "this connection is in a transaction, which MySQL cannot make a branch; commit or roll back before the join",
@@ -59,7 +61,10 @@ class MysqlBranch(Branch):
         if len(first.encode()) > _QUALIFIER_BYTES:
             detail = f"with MySQL, the shard that is joined first needs a name of at most {_QUALIFIER_BYTES} bytes"
             raise Invalid("invalid", detail)
-        tag = await self._execute(f"CALL gavel_begin_branch({self._arguments()})")
+        tag = await self._execute(
+            f"CALL gavel_begin_branch({_literal(self.shard)}, {_literal(self._owner.cluster)}, NULL)"
+        )
+        tag = tag.decode() if isinstance(tag, bytes) else tag
         self._xid = f"{_literal(f'{uuid}.{lineage}.{tag}')}, {_literal(first)}, {_FORMAT_ID}"
         self._needs_undo = True
         await self._execute(f"XA START {self._xid}")
@@ -72,6 +77,12 @@ class MysqlBranch(Branch):
         self._prepared_as = self._xid
         await self._execute(f"XA PREPARE {self._xid}")
         self._needs_undo = False
+        # A source that is read-only, or shutting down, answers OK to prepares that its successor will lack.
+        try:
+            await self._driver.execute("CALL gavel_prove_branch()")
+        except Exception as error:
+            if _code(error) != _NO_PROCEDURE:  # An older adapter has no proof.
+                raise
 
     async def _undo(self, execute: Execute) -> None:
         try:

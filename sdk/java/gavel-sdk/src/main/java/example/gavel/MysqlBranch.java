@@ -14,6 +14,7 @@ import java.util.Set;
 final class MysqlBranch extends Branch {
   private static final int FORMAT_ID = 1_734_440_549;
   private static final int LONGEST_QUALIFIER = 64;
+  private static final int NO_PROCEDURE = 1305;
   private static final int NO_SUCH_XID = 1397;
   private static final Set<Integer> WAS_ROLLED_BACK = Set.of(1613, 1614);
   private static final Set<Integer> CONFLICTS = Set.of(1205, 1213, 1613, 1614);
@@ -23,7 +24,9 @@ final class MysqlBranch extends Branch {
       1370, "this user may not join a branch; run `GRANT EXECUTE, INSERT ON DATABASE.* TO USER`",
       1400, "this connection is in a transaction already; join it first");
   private static final String RESTORE_TIMEOUT =
-      "SET innodb_lock_wait_timeout = COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout), @gavel_lock_wait = NULL";
+      "SET innodb_lock_wait_timeout = CAST(COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout) AS UNSIGNED), "
+          + "lock_wait_timeout = CAST(COALESCE(@gavel_table_wait, @@lock_wait_timeout) AS UNSIGNED), "
+          + "@gavel_lock_wait = NULL, @gavel_table_wait = NULL";
 
   /** Set once the transaction has started. */
   private String xid;
@@ -39,10 +42,13 @@ final class MysqlBranch extends Branch {
     if (name[2].getBytes(StandardCharsets.UTF_8).length > LONGEST_QUALIFIER) {
       throw RefusedException.invalid("with MySQL, the name of the first shard that is joined may have 64 bytes at most");
     }
+    // A driver in autocommit believes that no transaction is open, and may change hosts between any two statements.
+    setAutoCommit(false);
     try {
       String tag;
       try (Statement statement = connection.createStatement();
-          ResultSet row = statement.executeQuery("CALL gavel_begin_branch(" + where() + ")")) {
+          ResultSet row = statement.executeQuery(
+              "CALL gavel_begin_branch(" + literal(shard) + ", " + literal(cluster.getCluster()) + ", NULL)")) {
         row.next();
         tag = row.getString(1);
       }
@@ -66,6 +72,14 @@ final class MysqlBranch extends Branch {
       execute("XA PREPARE " + xid);
     } catch (SQLException e) {
       throw withCure(e, null);
+    }
+    // A source that is read-only, or shutting down, answers OK to prepares that its successor will lack.
+    try {
+      execute("CALL gavel_prove_branch()");
+    } catch (SQLException e) {
+      if (e.getErrorCode() != NO_PROCEDURE) { // An older adapter has no proof.
+        throw e;
+      }
     }
   }
 

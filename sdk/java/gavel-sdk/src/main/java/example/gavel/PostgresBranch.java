@@ -7,11 +7,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** A branch on PostgreSQL. Its SQL is that of the adapter's branches/schema.sql. */
+/** A branch on PostgreSQL. Its SQL is that of the adapter's branches/joins.sql. */
 final class PostgresBranch extends Branch {
   /** The cursor makes a COMMIT fail. Its loss, or the savepoint's, shows that the transaction has been replaced. */
   private static final String GUARD =
       "DECLARE gavel_branch NO SCROLL CURSOR WITH HOLD FOR SELECT gavel.forbid_commit(); SAVEPOINT gavel_branch";
+  private static final String PROMISE_PROOF = "SET LOCAL gavel.awaits_standbys = on";
+  /** A prepare succeeds even if its wait for the synchronous standbys is cancelled. */
+  private static final String PROOF = "SELECT gavel.check_branch(NULL, NULL, NULL, NULL) "
+      + "WHERE pg_catalog.current_setting('synchronous_standby_names') <> ''";
   private static final String NO_SUCH_CURSOR = "34000";
   private static final String TRANSACTION_HAS_FAILED = "25P02";
   private static final Set<String> NO_SUCH_SAVEPOINT = Set.of("3B001", "25P01");
@@ -23,6 +27,7 @@ final class PostgresBranch extends Branch {
       "42P03", "this connection has been joined already; give each shard its own",
       "25006", "a branch writes its marker, so it cannot be read-only");
 
+  private final LeadingLocks leadingLocks = new LeadingLocks(this, GUARD);
   private String gid;
 
   PostgresBranch(String shard, Connection connection, Welcome cluster) throws SQLException {
@@ -40,10 +45,17 @@ final class PostgresBranch extends Branch {
   }
 
   @Override
+  void admit(String sql, boolean isInBatch) throws SQLException {
+    leadingLocks.admit(sql, isInBatch);
+  }
+
+  @Override
   void prepare(int place, String name) throws SQLException {
     gid = literal("gavel-branch:" + place + ":" + name);
     try {
-      execute("CLOSE gavel_branch; SELECT gavel.mark_branch(" + where() + ", " + literal(name) + "); PREPARE TRANSACTION " + gid);
+      admit(null, false);
+      String mark = "SELECT gavel.mark_branch(" + where() + ", " + literal(name) + ")";
+      execute(String.join("; ", "CLOSE gavel_branch", PROMISE_PROOF, mark, "PREPARE TRANSACTION " + gid, PROOF));
     } catch (SQLException e) {
       String state = stateOf(e);
       // Class 08 is the connection's, and 57P0 the server's end. Any other error came after the cursor was found.

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
 
 /** A worker's session: when it claims, reports and leaves. Everything here runs on the loop, so no handler delays it. */
 final class Session implements Link.Participant {
@@ -23,14 +24,18 @@ final class Session implements Link.Participant {
   private static final long CONTESTED_PAUSE_MS = 1000;
   /** With nothing held, a worker that is shutting down waits no longer than this for the cluster. */
   private static final long GOODBYE_MS = 2000;
-  /** After the grace: how long handlers have to stop, and then how long the cluster has to hear of it. */
+  /** After the grace, how long the program waits for handlers to stop. */
   private static final long UNWIND_MS = 2000;
+  /** Once they have, how long the cluster has to hear of it. */
   private static final long HAND_BACK_MS = 5000;
+  private static final long LAST_WORDS_MS = 250;
   private static final long WARN_EVERY_MS = 10_000;
+  private static final long RETRY_STOP_NANOS = 100_000_000;
 
-  /** Gives why the worker has stopped, or null if it was asked to. */
+  /** Gives why the worker has stopped, or null if it was asked to. A handler that ignores its stop may keep the session longer. */
   final CompletableFuture<GavelException> exit = new CompletableFuture<>();
 
+  private final CompletableFuture<Void> over = new CompletableFuture<>();
   private final Link link;
   private final Completer completer;
   private final Claimant claimant;
@@ -38,6 +43,9 @@ final class Session implements Link.Participant {
   private final OpenWorker offer;
   private final List<Ending> unreported = new ArrayList<>();
   private final List<Future<?>> graceTimers = new ArrayList<>();
+  private final GavelException broken =
+      new GavelException("broken", "a step of the worker's own has failed, as when the JVM runs out of memory; start another", null, null);
+  private volatile boolean isBroken;
   private Life life = Life.SERVING;
   /** This stream's cluster lets a worker declare that it ends its own attempts. An older cluster refuses that. */
   private boolean isInvited;
@@ -47,6 +55,8 @@ final class Session implements Link.Participant {
   private Future<?> heartbeat;
   private Future<?> contestTimer;
   private Future<?> exitTimer;
+  private boolean isUnwound;
+  private Future<?> handBackTimer;
 
   private enum Life { SERVING, DRAINING, LEAVING, OVER }
 
@@ -57,6 +67,14 @@ final class Session implements Link.Participant {
     completer = crew.completer();
     claimant = new Claimant(offer.getClaim().getName());
     docket = new Docket(crew, this::reportSoon);
+    var watchdog = new Thread(this::stopIfBroken, "gavel-watchdog");
+    watchdog.setDaemon(true);
+    watchdog.start();
+    link.loop.onBreak(() -> {
+      isBroken = true;
+      LockSupport.unpark(watchdog);
+    });
+    over.thenRun(() -> LockSupport.unpark(watchdog));
     link.loop.execute(() -> {
       link.join(this);
       keepLease();
@@ -94,11 +112,52 @@ final class Session implements Link.Participant {
     }
     if (life == Life.DRAINING) {
       graceTimers.add(link.loop.after(graceMs, () -> {
-        docket.isClosed = true;
+        docket.close();
         docket.runs().forEach(run -> run.stop(afterGrace));
       }));
-      graceTimers.add(link.loop.after(graceMs + UNWIND_MS, () -> docket.runs().forEach(Run::giveUp)));
-      graceTimers.add(link.loop.after(graceMs + UNWIND_MS + HAND_BACK_MS, () -> stop(null)));
+      graceTimers.add(link.loop.after(graceMs + UNWIND_MS, this::unwind));
+    }
+  }
+
+  /** To hand a job back frees its key, so a handler that still runs keeps the lease until it stops or the JVM ends. */
+  private void unwind() {
+    isUnwound = true;
+    if (!docket.runs().isEmpty()) {
+      var lastAct = new Thread(() -> {
+        link.loop.execute(() -> docket.runs().forEach(Run::giveUp));
+        over.join();
+      }, "gavel-hand-back");
+      try {
+        Runtime.getRuntime().addShutdownHook(lastAct);
+        over.thenRun(() -> Worker.removeShutdownHook(lastAct));
+        warn("a handler has not stopped, so the worker keeps its job until it does, or the JVM ends");
+        exit.complete(null);
+      } catch (IllegalStateException shuttingDown) {
+        docket.runs().forEach(Run::giveUp);
+      }
+    }
+    limitHandBack();
+  }
+
+  private void limitHandBack() {
+    if (isUnwound && handBackTimer == null && docket.runs().isEmpty()) {
+      handBackTimer = link.loop.after(HAND_BACK_MS, this::leaveUnanswered);
+    }
+  }
+
+  /** A session that has lost a step could hold its jobs for ever. This tries until there is memory enough to end it. */
+  private void stopIfBroken() {
+    while (!over.isDone()) {
+      if (!isBroken) {
+        LockSupport.park();
+        continue;
+      }
+      try {
+        link.loop.execute(() -> stop(broken));
+      } catch (Error stillFull) {
+        isBroken = true;
+      }
+      LockSupport.parkNanos(RETRY_STOP_NANOS);
     }
   }
 
@@ -198,6 +257,7 @@ final class Session implements Link.Participant {
       });
     }
     unreported.add(ending);
+    limitHandBack();
   }
 
   private void tell(WorkerReport.Builder report) {
@@ -212,7 +272,7 @@ final class Session implements Link.Participant {
       exitTimer = null;
       return;
     }
-    exitTimer = exitTimer == null ? link.loop.after(GOODBYE_MS, () -> stop(null)) : exitTimer;
+    exitTimer = exitTimer == null ? link.loop.after(GOODBYE_MS, this::stopWaiting) : exitTimer;
     // An earlier claim's grant may be followed by more jobs.
     if (claimant.isLatestGranted() && !docket.awaitsAny()) {
       life = Life.LEAVING;
@@ -221,15 +281,42 @@ final class Session implements Link.Participant {
     }
   }
 
+  private void stopWaiting() {
+    if (docket.awaitsAny()) {
+      exitTimer = null;
+      docket.close();
+    } else {
+      leaveUnanswered();
+    }
+  }
+
+  /** Jobs may be stuck on their way here, ahead of the last grant. The cluster ignores numbers that it has not dispatched. */
+  private void leaveUnanswered() {
+    if (life != Life.DRAINING || claimant.isLatestGranted()) {
+      stop(null);
+      return;
+    }
+    life = Life.LEAVING;
+    docket.close();
+    Ending unheard = Endings.notStarted("the worker was stopping");
+    for (int slot = 1; slot <= offer.getSlots(); slot++) {
+      reportSoon(unheard.toBuilder().setDispatch(docket.position() + slot).build());
+    }
+    link.loop.execute(() -> tell(WorkerReport.newBuilder().setGoodbye(!docket.holdsAny())));
+    link.loop.after(LAST_WORDS_MS, () -> stop(null));
+  }
+
   private void stop(GavelException why) {
-    if (life != Life.OVER) {
+    if (!over.isDone()) {
       life = Life.OVER;
       Loop.cancel(heartbeat);
       graceTimers.forEach(Loop::cancel);
+      Loop.cancel(handBackTimer);
       endSession();
       completer.close();
       link.close();
       exit.complete(why);
+      over.complete(null);
     }
   }
 
