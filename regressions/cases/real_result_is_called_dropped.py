@@ -1,4 +1,4 @@
-"""A program's result begins with the text that stands for a dropped one. It is kept, so it must not be called dropped."""
+"""A result begins with the text that stands for a dropped one. It is kept, so it must not be called dropped."""
 
 from ..rig import Cluster, expect, until
 
