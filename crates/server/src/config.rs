@@ -75,8 +75,8 @@ pub struct Config {
     #[arg(long, env = "GAVEL_LASTING_WITNESS")]
     pub lasting_witness: bool,
 
-    /// Allow a lasting witness on the device of --data. That is for containers, whose volumes may share a device and
-    /// yet be restored one by one
+    /// Start even if the lasting witness is on the device of --data, as a container's volumes may be. It then counts as
+    /// none, and one is kept in memory
     #[arg(long, env = "GAVEL_WITNESS_SHARES_DEVICE")]
     pub witness_shares_device: bool,
 
@@ -273,6 +273,18 @@ impl Config {
         let zone = self.zone.as_deref().unwrap_or_default().into();
         let leader_zones = self.leader_zones.iter().map(|zone| zone.as_str().into()).collect();
         Settings { name, address, secret, zone, leader_zones, shelf_bytes, ..self.tuning.settings() }
+    }
+
+    /// Takes a witness in memory in place of a lasting one that a copy could pass for.
+    pub(crate) fn give_up_unprovable_witness(&mut self) -> anyhow::Result<()> {
+        let Some(path) = self.witness.clone().filter(|_| self.lasting_witness) else { return Ok(()) };
+        let witness = path.display();
+        let why = gavel_storage::disqualify_witness(&path, &self.data);
+        if let Some(why) = why.with_context(|| format!("the witness {witness} cannot be opened; choose another"))? {
+            (self.witness, self.lasting_witness) = (None, false);
+            tracing::warn!(%witness, instead = %self.witness().display(), "the lasting witness counts as none: {why}");
+        }
+        Ok(())
     }
 
     pub(crate) fn witness(&self) -> PathBuf {

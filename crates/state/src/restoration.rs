@@ -90,7 +90,7 @@ pub struct Restoration {
     #[serde(default)]
     lineage: Option<Lineage>,
     /// Its tokens began at a thousand times this, and so did its epochs, roughly.
-    numbered_from: u64,
+    pub(super) numbered_from: u64,
     /// How far the lost cluster's numbers were ahead of its time. It is taken once the new replicas have all joined.
     lost_lead: Option<u64>,
     /// Whether each doubt that has been settled commits, and what else `verdicts.rs` remembers of doubts.
@@ -170,8 +170,10 @@ impl Image {
     ) -> Result<Snapshot, E> {
         assert!(self.format4.is_none(), "a backup is converted as it is read");
         let mut state = State::restore(self);
+        let attempted = state.jobs_with_silent_attempts();
         state.forget_stops();
         state.forget_lapses();
+        state.forget_table();
         state.keep_identity();
         let backup_time = state.head.wall;
         let birth = state.head.birth();
@@ -203,7 +205,7 @@ impl Image {
             state.hold_jobs_for_doubts();
         }
         state.out.finished.format = state.archive_format();
-        state.lose_open_jobs(plan.rerun_jobs, read, store)?;
+        state.lose_open_jobs(plan.rerun_jobs, &attempted, read, store)?;
         state.workers = Default::default();
         state.takes.keep_only_endings();
         state.shards.await_inventories();
@@ -324,7 +326,8 @@ impl State {
         let Some(restoration) = self.restoration() else { return 0 };
         let own = restoration.numbered_from.saturating_sub(self.resumed_wall(restoration).0);
         let of_epoch = self.epoch().0.saturating_sub(self.wall().0);
-        own.max(of_epoch).max(restoration.lost_lead.unwrap_or_default())
+        let of_tokens = (self.head.counters.token.0 / 1000).saturating_sub(self.wall().0);
+        own.max(of_epoch).max(of_tokens).max(restoration.lost_lead.unwrap_or_default())
     }
 
     /// No cluster opens an epoch each millisecond, so the time is past the lost cluster's last.

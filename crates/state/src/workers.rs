@@ -1,5 +1,6 @@
 //! Worker sessions, and the attempts that each is running.
 
+mod completions;
 mod health;
 mod isolation;
 mod lapsing;
@@ -19,6 +20,7 @@ use gavel_types::{
 };
 use serde::{Deserialize, Serialize};
 
+pub(super) use completions::CompletionRows;
 use health::Health;
 pub(super) use isolation::Drains;
 use isolation::Isolation;
@@ -28,11 +30,11 @@ pub(super) use seniority::SERIAL_AT_AGE_ZERO;
 pub(super) use timeouts::OverdueDispatches;
 
 use super::{
-    Dismissal, Dispatch, Effect, Ending, OpenWorker, Participant, State, Verdict, WorkerReview,
+    Dismissal, Dispatch, Effect, Ending, Intent, OpenWorker, Participant, State, Verdict, WorkerReview,
     audit::Indexes,
     budget::Budget,
     collections::{Places, Row, SequenceMap, Slot},
-    jobs::Job,
+    jobs::{Job, Process},
     limits,
     pools::{Load, PoolId, Pools, Standing},
     queues::Queues,
@@ -117,6 +119,7 @@ pub(super) struct Workers {
     pools: Pools,
     pub(super) drains: Drains,
     pub(super) ages: Ages,
+    pub(super) completions: completions::Completions,
     pub(super) overdue: OverdueDispatches,
 }
 
@@ -454,9 +457,13 @@ impl Workers {
 impl State {
     pub(super) fn open_worker(&mut self, OpenWorker { claim, queues, slots }: OpenWorker) -> Verdict {
         let earlier = self.worker_session(&claim.name).and_then(|session| self.workers.holder(session));
-        // A lapsed session keeps its name only until another process wants it.
-        let current = earlier.filter(|holder| holder.made(&claim) || !self.has_lapsed(holder.session));
-        if let Some(Err(why)) = current.map(|holder| self.check_seniority(holder, &claim)) {
+        // A lapsed session keeps its name only until a later process wants it. One that resumes is an earlier one.
+        let is_kept = self.rules().lapsed_workers_keep_their_names();
+        let is_earlier = is_kept && matches!(claim.intent, Intent::Resume(_));
+        let current = earlier.filter(|holder| holder.made(&claim) || is_earlier || !self.has_lapsed(holder.session));
+        if let Some(Err(why)) =
+            if is_kept { earlier } else { current }.map(|holder| self.check_seniority(holder, &claim))
+        {
             return Verdict::Dismissed(why);
         }
         let holder = match judge(current, &claim) {
@@ -528,15 +535,29 @@ impl State {
         self.workers.overdue.note_life(session);
     }
 
+    /// How many the session's process may be running, any of which could kill it.
+    fn handlers(&self, entry: &WorkerEntry) -> u32 {
+        entry.attempts() as u32 + self.table.strays(&Process::Stream(entry.session()))
+    }
+
+    /// The first of the session's dispatches, from this one on, that its worker could have back by returning.
+    #[inline]
+    fn first_silent_dispatch(&self, session: SessionId, first: Sequence) -> Option<Sequence> {
+        // Those from before the table have the lower numbers.
+        self.lapses.dispatches(session, first).next().or_else(|| self.table.silent_dispatches(session, first).next())
+    }
+
     /// Ends the session at once. Its attempts, of which there may be thousands, are ended as due work.
     pub(super) fn end_worker(&mut self, session: SessionId, why: Dismissal) {
         let Some(name) = self.worker_name(session).cloned() else { return };
         let entry = self.workers.entry(session);
         let attempts =
-            if let Life::Lapsed { attempts, .. } = entry.worker.life { attempts } else { entry.attempts() as u32 };
+            if let Life::Lapsed { attempts, .. } = entry.worker.life { attempts } else { self.handlers(entry) };
+        self.workers.completions.remove(&session);
         self.workers.change(session, |entry| entry.worker.leave(self.head.counters.session));
         self.workers.set_life(session, Life::Ended { next_to_release: Sequence(0), attempts });
         self.stops.forget_session(session);
+        self.table.review_later(session);
         if self.worker_session(&name) == Some(session) {
             self.workers.by_name.remove(&name);
         }
@@ -557,7 +578,12 @@ impl State {
     /// A dispatch that still stands.
     pub fn dispatch(&self, session: SessionId, number: Sequence) -> Dispatch {
         let job = &self.jobs.rows()[self.workers.entry(session).running.get(number).expect("the dispatch stands")];
-        job.dispatch(self.queues.name(job.queue()), &self.head.outages, self.time(), self.timeout_for_worker(job))
+        let timeout = self.timeout_for_worker(job);
+        let mut dispatch = job.dispatch(self.queues.name(job.queue()), &self.head.outages, self.time(), timeout);
+        if timeout.is_some() && dispatch.end_within.is_none() {
+            dispatch.end_within = self.time_in_stage(dispatch.token);
+        }
+        dispatch
     }
 
     /// The number of an open session's latest dispatch, and of those from `first` on that may be sent, in order.
@@ -568,7 +594,7 @@ impl State {
         first: Sequence,
     ) -> (Sequence, impl Iterator<Item = Sequence>) {
         let entry = self.workers.entry(session);
-        let lapsed = self.lapses.dispatches(session, first).next().unwrap_or(Sequence(u64::MAX));
+        let lapsed = self.first_silent_dispatch(session, first).unwrap_or(Sequence(u64::MAX));
         let running = entry.running.iter_from(first).map(|(number, _)| number).take_while(move |&it| it < lapsed);
         (entry.worker.issued, running.filter(move |&number| !self.workers.overdue.contains(session, number)))
     }
@@ -578,6 +604,8 @@ impl State {
         let running = self.workers.entry(session).running.iter_from(Sequence(0)).map(|(number, _)| number);
         let mut awaited = Vec::from_iter(running.filter(|&number| !self.workers.overdue.contains(session, number)));
         awaited.extend(self.lapses.dispatches(session, Sequence(0)).chain(self.stops.lingering_dispatches(session)));
+        awaited
+            .extend(self.table.silent_dispatches(session, Sequence(0)).chain(self.table.dispatches_to_stop(session)));
         awaited.sort();
         awaited.dedup();
         awaited

@@ -19,9 +19,24 @@ impl Rules {
         self.0 >= ClusterVersion::SEVENTH
     }
 
+    /// One table decides what becomes of an attempt, on a stream and over HTTP alike.
+    pub fn attempts_have_rows(self) -> bool {
+        self.0 >= ClusterVersion::EIGHTH
+    }
+
+    /// A worker whose lease has run out keeps its name against an earlier process, for as long as it could return.
+    pub fn lapsed_workers_keep_their_names(self) -> bool {
+        self.0 >= ClusterVersion::EIGHTH
+    }
+
     /// A prepare names its transaction's shards, so a doubt after a restore waits for exactly those.
     pub fn prepares_name_their_shards(self) -> bool {
         self.0 >= ClusterVersion::SEVENTH
+    }
+
+    /// A leader draws a random number for its reign, and skips fencing tokens if it may be continuing from old disks.
+    pub fn reigns_are_random(self) -> bool {
+        self.0 >= ClusterVersion::EIGHTH
     }
 
     /// A prepare also gives its transaction's origin and the job that it completes, and a verdict binds only those.

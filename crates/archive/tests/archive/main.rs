@@ -6,6 +6,8 @@ mod disk;
 mod encoding;
 mod faults;
 mod model;
+mod offline;
+mod range_holds;
 mod replica;
 mod sparse;
 mod threads;

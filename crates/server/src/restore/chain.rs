@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use gavel_core::{
-    Position, UnixMillis,
+    Continuity, History, UnixMillis,
     consensus::Member,
     state::{Restoration, State},
 };
@@ -92,7 +92,7 @@ fn read(path: &Path, into: Option<Destination>) -> anyhow::Result<Backup> {
 pub struct Base {
     path: PathBuf,
     marks: Marks,
-    position: Position,
+    history: History,
     is_drill: bool,
 }
 
@@ -113,8 +113,8 @@ impl Base {
         let in_format4 =
             || format!("{} is in format 4, which no backup can continue; take a whole one", path.display());
         let marks = header.as_ref().with_context(in_format4)?.marks.clone();
-        let (position, is_drill) = (snapshot.image.position(), snapshot.image.identity().is_drill);
-        Ok(Self { path: path.into(), marks, position, is_drill })
+        let (history, is_drill) = (snapshot.image.history(), snapshot.image.identity().is_drill);
+        Ok(Self { path: path.into(), marks, history, is_drill })
     }
 
     /// What a replica must be told for a backup that continues this one.
@@ -122,29 +122,37 @@ impl Base {
         postcard::to_stdvec(&self.marks.as_base()).expect("numbers always encode")
     }
 
-    fn check_next(&self, path: &Path, backup: &Backup) -> anyhow::Result<()> {
+    fn check_next(&self, path: &Path, backup: &Backup, trust_chain: bool) -> anyhow::Result<()> {
         let Backup { header, snapshot, .. } = backup;
         let (next, earlier) = (path.display(), self.path.display());
         ensure!(
             header.as_ref().is_some_and(|header| header.base == Some(self.marks.extent())),
             "{next} was not made with --since {earlier}; give every backup of one chain, oldest first"
         );
+        let continuity = snapshot.image.history().continues(&self.history);
         ensure!(
-            !backup.contradicts(&self.marks),
-            "the cluster has gone back in time since {earlier} was taken, so no backup can continue that; take a whole one"
+            continuity != Continuity::Diverges && !backup.contradicts(&self.marks),
+            "the cluster has gone back in time since {earlier} was taken, so no backup can continue that; take a whole one, \
+             or use the chain only as far as that file"
         );
         ensure!(snapshot.image.identity().is_drill == self.is_drill, "only one of {earlier} and {next} is a drill's");
         ensure!(
-            snapshot.image.position() >= self.position,
+            snapshot.image.position().index >= self.history.last(),
             "{next} is older than {earlier}, and cannot continue it; give the oldest first, and take each from a \
              replica that has caught up"
+        );
+        ensure!(
+            continuity == Continuity::Continues || trust_chain,
+            "{next} remembers no leader that {earlier} does, so nothing shows that they are of one history; take a whole \
+             backup. To verify or restore them if you know that the cluster has not gone back to old disks in between, \
+             give --trust-chain"
         );
         Ok(())
     }
 }
 
 /// Reads a whole backup, and those that continue it, as if they were one.
-pub(super) fn read_chain(paths: &[PathBuf], into: Option<Destination>) -> anyhow::Result<Backup> {
+pub(super) fn read_chain(paths: &[PathBuf], trust_chain: bool, into: Option<Destination>) -> anyhow::Result<Backup> {
     let mut chain = read(&paths[0], into)?;
     ensure!(
         chain.header.as_ref().is_none_or(|header| header.base.is_none()),
@@ -154,7 +162,7 @@ pub(super) fn read_chain(paths: &[PathBuf], into: Option<Destination>) -> anyhow
     for (earlier, path) in paths.iter().zip(&paths[1..]) {
         let (base, spans, damaged_pages) = (Base::of(earlier, &chain)?, chain.spans, chain.damaged_pages);
         chain = read(path, into)?;
-        base.check_next(path, &chain)?;
+        base.check_next(path, &chain, trust_chain)?;
         chain.spans.splice(..0, spans);
         chain.damaged_pages += damaged_pages;
     }
@@ -181,8 +189,8 @@ pub(super) fn read_standby(copy: &StandbyCopy, into: Option<Destination>) -> any
 }
 
 /// Reads all that a restore would, and rebuilds the state.
-pub fn verify_backup(paths: &[PathBuf]) -> anyhow::Result<Contents> {
-    read_chain(paths, None).map(Contents::of)
+pub fn verify_backup(paths: &[PathBuf], trust_chain: bool) -> anyhow::Result<Contents> {
+    read_chain(paths, trust_chain, None).map(Contents::of)
 }
 
 /// The same for a standby's copy.
@@ -197,6 +205,56 @@ pub(super) fn open_standby(path: &Path) -> anyhow::Result<(StandbyCopy, Backup)>
 /// The same for one backup, of whose chain only the `base` is at hand.
 pub fn verify_increment(path: &Path, base: &Base) -> anyhow::Result<Contents> {
     let backup = read(path, None)?;
-    base.check_next(path, &backup)?;
+    base.check_next(path, &backup, false)?;
     Ok(Contents::of(backup))
+}
+
+#[cfg(test)]
+mod tests {
+    use gavel_core::{
+        BootId, EPOCH_HISTORY, Entry, Epoch, LogTime, Position, Snapshot,
+        state::{Batch, Directive},
+    };
+    use gavel_storage::{
+        DataDirectory, Owner,
+        backup::{Header, Writer},
+    };
+
+    use super::*;
+
+    /// A chain of two backups with no keys, each of a log with these leaders.
+    fn verify(leaders: [&[&str]; 2], trust_chain: bool) -> Result<(), String> {
+        let folder = tempfile::tempdir().unwrap();
+        let owner = Owner { cluster: "shop".into(), replica: "a".into() };
+        let keys = DataDirectory::lock(&folder.path().join("data"), owner).unwrap().create_keys().unwrap();
+        let marks = keys.pin_current().unwrap().marks;
+        let paths = ["whole", "increment"].map(|name| folder.path().join(name));
+        for ((path, leaders), base) in paths.iter().zip(leaders).zip([None, Some(marks.extent())]) {
+            let mut state = State::default();
+            for (epoch, &leader) in (1..).map(Epoch).zip(leaders) {
+                let directives = vec![Directive::Introduce(leader.into())];
+                let batch = Batch { time: LogTime(1), wall: UnixMillis(1), directives, parcels: Vec::new() };
+                for data in [Default::default(), batch.encode()] {
+                    let position = Position { epoch, index: state.applied().next() };
+                    state.apply(&Entry { position, data }, BootId(0), &mut Default::default());
+                }
+            }
+            let snapshot = Snapshot { term: state.epoch(), image: state.image() };
+            let label =
+                Label { cluster: "shop".into(), is_complete: true, horizon: UnixMillis(0), time_by_caller: None };
+            let header = Header { marks: marks.clone(), base };
+            let writer = Writer::new(File::create(path).unwrap(), snapshot.image.version(), &header).unwrap();
+            writer.finish(&snapshot, label).unwrap();
+        }
+        verify_backup(&paths, trust_chain).map(drop).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn a_chain_must_be_of_one_history_and_trust_stands_in_only_for_missing_evidence() {
+        assert_eq!(verify([&["a"], &["a", "b"]], false), Ok(()));
+        assert!(verify([&["a", "b"], &["a", "c", "b"]], true).unwrap_err().contains("gone back in time"));
+        let many = ["a"; EPOCH_HISTORY + 1];
+        assert!(verify([&["a"], &many], false).unwrap_err().contains("--trust-chain"));
+        assert_eq!(verify([&["a"], &many], true), Ok(()));
+    }
 }

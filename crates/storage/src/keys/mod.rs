@@ -33,7 +33,7 @@ use gavel_core::{
 };
 
 pub use attention::{Attention, Page};
-pub use copies::{Base, Extent, Pinned, Span};
+pub use copies::{Base, Extent, Pinned, Span, Unsent};
 use set::Set;
 pub use set::{Marks, Part, SetId};
 
@@ -282,13 +282,22 @@ impl KeyStore {
 
     /// Does a step of indexing, merging or deleting. Returns false if none is left.
     pub fn tidy(&self) -> Result<bool> {
+        self.tidy_by(gavel_archive::Maintainer::step)
+    }
+
+    /// The same while nobody looks keys up, with few open files however many keys there are to index.
+    pub(crate) fn tidy_offline(&self) -> Result<bool> {
+        self.tidy_by(gavel_archive::Maintainer::step_offline)
+    }
+
+    fn tidy_by(&self, step: set::Step) -> Result<bool> {
         let is_unused = |set: &mut Arc<Set>| set.id.is_provisional && Arc::strong_count(set) == 1;
         for unused in self.0.sets.lock().expect(POISONED).extract_if(.., is_unused) {
             let prefix = unused.id.prefix(&self.0.folder);
             self.0.folder.remove_files(|name| name.starts_with(&prefix))?;
         }
         let set = self.current();
-        Part::ALL.into_iter().try_fold(false, |has_worked, part| Ok(set.tidy(part)? || has_worked))
+        Part::ALL.into_iter().try_fold(false, |has_worked, part| Ok(set.tidy(part, step)? || has_worked))
     }
 
     /// Indexes the pages that were adopted. Until then, look-ups that may need them are declined.

@@ -3,7 +3,6 @@
 import { randomBytes } from "node:crypto";
 import { existsSync } from "node:fs";
 import { hostname } from "node:os";
-import { join } from "node:path";
 import { Worker as Thread } from "node:worker_threads";
 import { errorOf, GavelError, Replaced } from "../errors.js";
 import { type ConnectionOptions, settingsOf } from "../link/settings.js";
@@ -11,9 +10,10 @@ import { checkedText } from "../wire.js";
 import type { Attempt, Handler, Hook } from "./attempt.js";
 import { runAttempt } from "./endings.js";
 import { Executor, type Log } from "./executor.js";
-import { folder } from "./folder.cjs";
+import { threadFile } from "./folder.cjs";
 import {
   type Exit,
+  HAND_BACK_WITHIN,
   LOOP_CHECK_EVERY,
   type SessionSettings,
   sharedCounters,
@@ -24,6 +24,7 @@ import {
 const SIGNALS = ["SIGINT", "SIGTERM"] as const;
 /** A terminal sends Ctrl-C to the whole group, and `npm` passes it on as well. That is one signal, and not two. */
 const SAME_SIGNAL_WITHIN = 50;
+const PRELOAD = /(?<=^|\s)(-r|--require|--import|--(experimental-)?loader)(=|\s+)("(\\.|[^"\\])*"|\S+)/g;
 const MOST_SLOTS = 10_000;
 const MOST_QUEUES = 1024;
 /** How long `run` waits for handlers that it has had to abandon. */
@@ -80,6 +81,7 @@ export class Worker {
       slots,
       graceMs,
       loopTurns: sharedCounters(1),
+      isOver: sharedCounters(1),
     };
   }
 
@@ -106,18 +108,39 @@ export class Worker {
     if (this.#thread) throw new Error("a worker runs only once");
     if (this.#isShutDown) return;
     // The program's own flags, such as --input-type, may not suit this module.
-    const thread = new Thread(threadFile(), { workerData: this.#settings, execArgv: [] });
+    const thread = new Thread(checkedThreadFile(), {
+      workerData: this.#settings,
+      execArgv: [],
+      env: threadEnvironment(),
+    });
     this.#thread = thread;
     const showTurn = setInterval(() => Atomics.add(this.#settings.loopTurns, 0, 1), LOOP_CHECK_EVERY / 2);
     const ignoreSignals = this.#listenForSignals();
 
+    let lingers = false;
     try {
-      await this.#serve(thread);
+      lingers = await this.#serve(thread);
     } finally {
       clearInterval(showTurn);
       ignoreSignals();
-      await Promise.all([thread.terminate(), this.#executor.close(UNWIND_WITHIN)]);
+      if (lingers) this.#linger(thread);
+      else await Promise.all([thread.terminate(), this.#executor.close(UNWIND_WITHIN)]);
     }
+  }
+
+  /** The session keeps its lease, but not the process. Handing back what still runs is that one's last act. */
+  #linger(thread: Thread): void {
+    this.#log("a handler has not stopped, so the worker keeps its job until it does, or the process ends");
+    const handBack = () => {
+      this.#post({ do: "give up" });
+      Atomics.wait(this.#settings.isOver, 0, 0, HAND_BACK_WITHIN);
+    };
+    process.once("exit", handBack);
+    thread.once("exit", () => process.off("exit", handBack));
+    thread.on("message", (messages: ToHandlers[]) => {
+      if (messages.some((message) => message.do === "exit")) void thread.terminate();
+    });
+    thread.unref();
   }
 
   /** Takes no more jobs. `run` returns once those that it has are finished and reported. */
@@ -143,7 +166,8 @@ export class Worker {
     return stop;
   }
 
-  #serve(thread: Thread): Promise<void> {
+  /** Gives whether the session goes on. */
+  #serve(thread: Thread): Promise<boolean> {
     return new Promise((resolve, reject) => {
       thread.on("error", reject);
       thread.on("exit", () => reject(new Error("the thread that held the worker's session has ended")));
@@ -152,17 +176,23 @@ export class Worker {
           if (message.do === "start") this.#executor.offer(message);
           else if (message.do === "stop") this.#executor.stop(message.run, message.isHandedBack);
           else if (message.do === "log") this.#log(message.message);
+          else if (message.do === "linger") resolve(!messages.some((later) => later.do === "exit"));
           else if (message.why) reject(errorAfter(message.why));
-          else resolve();
+          else resolve(false);
         }
       });
     });
   }
 }
 
-function threadFile(): string {
-  const file = folder && join(folder, "thread.js");
-  if (file && existsSync(file)) return file;
+/** What the program preloads, such as an agent that opens a port, must not run again. Yarn's Plug'n'Play finds the modules. */
+function threadEnvironment(): NodeJS.ProcessEnv {
+  const options = process.env.NODE_OPTIONS?.replace(PRELOAD, (option) => (option.includes(".pnp.") ? option : ""));
+  return { ...process.env, NODE_OPTIONS: options ?? "" };
+}
+
+function checkedThreadFile(): string {
+  if (threadFile && existsSync(threadFile)) return threadFile;
   throw new Error('a worker needs the files of its package; tell your bundler that "gavel-sdk" is external');
 }
 

@@ -4,21 +4,20 @@ import gavel.v1.Types;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
-import tools.jackson.databind.json.JsonMapper;
 
 /** A job to enqueue, with the options of docs/guides/jobs.md. Each method gives a changed copy. */
 public final class JobSpec {
   private final Types.JobSpec options;
-  private final Object payload;
+  private final Given payload;
 
-  private JobSpec(Types.JobSpec.Builder options, Object payload) {
+  private JobSpec(Types.JobSpec.Builder options, Given payload) {
     this.options = options.build();
     this.payload = payload;
   }
 
-  /** A payload that is a {@code byte[]} travels as it is, and any other as JSON. */
+  /** A payload that is a {@code byte[]} travels as it is, and any other as JSON. A later change to it is not sent. */
   public static JobSpec of(String queue, Object payload) {
-    return new JobSpec(Types.JobSpec.newBuilder().setQueue(Wire.text("a queue", queue)), payload);
+    return new JobSpec(Types.JobSpec.newBuilder().setQueue(Wire.text("a queue", queue)), new Given(payload));
   }
 
   /** The idempotency key. Without one, each call makes its own. */
@@ -77,8 +76,8 @@ public final class JobSpec {
     return new JobSpec(options.toBuilder().setTraceparent(Objects.toString(traceparent, "")), payload);
   }
 
-  Types.JobSpec.Builder encode(JsonMapper mapper) {
-    return options.toBuilder().setPayload(Wire.payload(mapper, payload));
+  Types.JobSpec.Builder encode(Encoder encoder) {
+    return options.toBuilder().setPayload(payload.encode(encoder));
   }
 
   /** The wire's numbers have no sign. */
@@ -91,7 +90,7 @@ public final class JobSpec {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof JobSpec job && options.equals(job.options) && Objects.deepEquals(payload, job.payload);
+    return other instanceof JobSpec job && options.equals(job.options) && payload.equals(job.payload);
   }
 
   @Override
