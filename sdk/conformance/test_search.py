@@ -131,7 +131,8 @@ def test_one_that_finds_a_gateway_in_a_shared_search_says_so(sdk: Sdk, proxy: Pr
     else:
         sdk.client().call("get_job", key="k")
     old = proxy.until_stream_with("session_opened" if role == "worker" else "problem")
-    other = pb.Reply(welcome=pb.Welcome(cluster=proxy.received("welcome")[0].welcome.cluster, gateway="another"))
+    real = proxy.received("welcome")[0].welcome
+    other = pb.Reply(welcome=pb.Welcome(cluster=real.cluster, lineage=real.lineage, gateway="another"))
     proxy.on_reply = lambda stream, reply: [] if stream is old else [other if reply.HasField("welcome") else reply]
     old.inject(unavailable(search_spacing_ms=100))
     old.until_cut()
