@@ -11,6 +11,7 @@
 | what a subclass added in `commit` was dropped | that method is called after the outcome | refuse the session |
 | a conflict was not tried again, or was called "ended early" | a block or savepoint owned the transaction, or a group of errors hid the conflict | refuse the join, and search groups and causes |
 | the SDK's SQL failed under `yield_per` or `prepare_threshold=0` | it took on the connection's options | override them |
+| a MySQL connection that gives bytes could not join | the adapter's tag was formatted as `b'...'` | decode it |
 | a traced MySQL connection was refused, and a threaded server's first joins failed | the SDK read a proxy's type, and a module that was half imported | read its class, and allow for a missing name |
 
 In Go, the default deadline covered the function too, so one that took over 40 s never committed. Each call to the cluster now has its own.

@@ -118,7 +118,7 @@ def test_only_undone_work_in_a_result_fails_its_job(cluster: Cluster, control: g
     assert jobs["unloadable"].result_dropped and jobs["unencodable"].result_dropped
 
 
-@pytest.mark.parametrize("way", ["statement", "add", "attribute", "psycopg"])
+@pytest.mark.parametrize("way", ["statement", "subclass", "add", "attribute", "psycopg"])
 def test_a_task_that_a_failed_try_has_left_writes_nothing(bank: Bank, way: str) -> None:
     bank.b.sql(insert("old"))
 
@@ -130,6 +130,8 @@ def test_a_task_that_a_failed_try_has_left_writes_nothing(bank: Bank, way: str) 
             await moment.wait()
             if way == "statement":
                 await b.execute(sqlalchemy.text(insert("late")))
+            elif way == "subclass":  # As by `super().execute`.
+                await b.run_sync(lambda it: orm.Session.execute(it, sqlalchemy.text(insert("late"))))
             elif way == "add":
                 b.add(Entry(key="late"))
             elif way == "attribute":
@@ -253,6 +255,29 @@ def test_a_branch_has_the_isolation_that_was_asked_for(bank: Bank, control: gave
                 lambda tx: tx.join(bank.a.shard, session).connection(execution_options=serializable)
             )
         assert control.run_transaction(in_time).applied
+
+
+def test_no_try_has_weaker_isolation_than_the_first(bank: Bank, control: gavel.Client) -> None:
+    levels = []
+
+    def on_the_session(tx: gavel.OpenTransaction) -> None:
+        levels.append(tx.join(bank.a.shard, session).scalar(sqlalchemy.text("SHOW transaction_isolation")))
+        session.execute(sqlalchemy.text(CONFLICT if len(levels) == 1 else insert("kept")))
+
+    with orm.Session(sqlalchemy.create_engine(sqlalchemy_url(bank.a), poolclass=sqlalchemy.NullPool)) as session:
+        session.connection(execution_options={"isolation_level": "SERIALIZABLE"})
+        assert control.run_transaction(on_the_session).applied and levels == ["serializable"] * 2
+
+    statements = [insert("weaker"), CONFLICT]
+    with bank.a.connect() as a, pytest.raises(gavel.Invalid, match="first try's rollback"):
+        a.execute("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE")
+        control.run_transaction(lambda tx: tx.join(bank.a.shard, a).execute(statements.pop()))
+    assert bank.a.ledger() == ["kept"]
+
+
+def test_a_mysql_connection_may_give_bytes(bank: Bank, control: gavel.Client) -> None:
+    with bank.b.server.connect(bank.b.shard, use_unicode=False) as b:
+        assert control.run_transaction(lambda tx: tx.join(bank.b.shard, b)).applied
 
 
 def test_a_lock_that_comes_too_late_for_the_snapshot_is_refused(bank: Bank, control: gavel.Client) -> None:

@@ -1,6 +1,6 @@
 package gavel
 
-// A branch on PostgreSQL. Its SQL is that of the adapter's postgres/branches/schema.sql.
+// A branch on PostgreSQL. Its SQL is that of the adapter's postgres/branches/joins.sql.
 
 import (
 	"context"
@@ -20,13 +20,14 @@ const (
 
 	// A prepare succeeds even if its wait for the synchronous standbys is cancelled.
 	promiseProof = "SET LOCAL gavel.awaits_standbys = on"
-	proof        = "DO $$ BEGIN IF pg_catalog.current_setting('synchronous_standby_names') <> '' " +
-		"THEN PERFORM gavel.await_standbys(); END IF; END $$"
+	proof        = "SELECT gavel.check_branch(NULL, NULL, NULL, NULL) " +
+		"WHERE pg_catalog.current_setting('synchronous_standby_names') <> ''"
 
 	// The join has taken the snapshot, so at these levels the branch would not see what a lock's last holder wrote.
-	checkLock = "DO $$ BEGIN IF pg_catalog.current_setting('transaction_isolation') IN ('repeatable read', 'serializable') " +
-		"THEN IF %s THEN RAISE 'the join took the snapshot before LOCK TABLE was granted; lock tables at READ COMMITTED' " +
-		"USING ERRCODE = 'GV100'; END IF; END IF; END $$; "
+	// The check fails by a cast, since the role may not be allowed PL/pgSQL.
+	lateLock  = "the join took the snapshot before LOCK TABLE was granted; lock tables at READ COMMITTED"
+	checkLock = "SELECT (CASE WHEN pg_catalog.current_setting('transaction_isolation') IN ('repeatable read', 'serializable') " +
+		"AND %s THEN '" + lateLock + "' END)::int; "
 	holdsTableLock = "EXISTS (SELECT FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() AND " +
 		"locktype = 'relation' AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock'))"
 
@@ -146,6 +147,8 @@ func withCure(err error, cures map[string]string) error {
 		return err
 	case found.SQLState() == "GV100":
 		return &Error{Code: Invalid, Detail: fieldOf(found, "Message"), cause: err}
+	case strings.Contains(fieldOf(found, "Message"), lateLock):
+		return &Error{Code: Invalid, Detail: lateLock, cause: err}
 	case cures[found.SQLState()] != "":
 		return &Error{Code: Invalid, Detail: cures[found.SQLState()], cause: err}
 	}

@@ -7,6 +7,7 @@ use super::{
     BatchView, Command, Directive, Dismissal, Ending, State, Take, Verdict,
     budget::Budget,
     encoding::{CommandView, List, READABLE, ShardReportView, WorkerReportView},
+    jobs::Event,
     lookahead::Lookahead,
     transactions::Candidate,
 };
@@ -78,7 +79,12 @@ impl State {
             Directive::LimitAttempts(limit) => self.limit_attempts(limit),
             Directive::AcknowledgeRemoval(replica, names) => self.acknowledge_removal(replica, names),
             Directive::Tick(tick) => self.take_tick(*tick),
-            Directive::Introduce(leader) => self.head.annals.crown(self.epoch(), leader, self.head.wall),
+            Directive::Introduce(leader) => {
+                self.head.annals.crown(self.epoch(), leader, self.head.wall);
+                self.reign_id = self.head.reign_id();
+            }
+            Directive::Draw(draw) => self.take_draw(draw),
+            Directive::SkipTokens => self.skip_tokens(),
             Directive::FormatArchive(secret, version) => {
                 let (since, import_horizon) = (self.applied(), self.head.failed_jobs_kept_from);
                 self.head.archive_format.get_or_insert(ArchiveFormat { since, secret, version, import_horizon });
@@ -168,7 +174,10 @@ impl State {
             let job = self.workers.job_of(report.session, ending.dispatch);
             if let Some(job) = job.or_else(|| self.reinstate_dispatch(report.session, ending.dispatch)) {
                 let ending = ending.to_ending(|result| self.results.copy(result)).expect(READABLE);
-                self.end_attempt(job, ending);
+                self.report_ending(job, ending);
+            } else if let Some(token) = self.table.token_of(report.session, ending.dispatch) {
+                let ending = ending.to_ending(|result| self.results.copy(result)).expect(READABLE);
+                self.tell_row(token, Event::Report(ending));
             } else if ending.to_ending(|_| Bytes::new()) != Some(Ending::Overran) {
                 self.forget_reported_lapse(report.session, ending.dispatch);
                 self.note_stopped(report.session, ending.dispatch);

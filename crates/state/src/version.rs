@@ -105,6 +105,9 @@ impl State {
         if Rules::of(version).workers_end_attempts() && !self.rules().workers_end_attempts() {
             self.stops.note_raise(self.head.counters.token);
         }
+        if Rules::of(version).attempts_have_rows() && !self.rules().attempts_have_rows() {
+            self.table.note_raise(self.head.counters.token);
+        }
         if Rules::of(version).doubts_name_one_transaction() {
             self.transactions.origins_after.get_or_insert(self.head.counters.operations);
         }

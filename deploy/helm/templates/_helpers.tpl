@@ -132,7 +132,7 @@ containers:
     {{- include "gavel.container" (list . "replica") | nindent 4 }}
     {{- include "gavel.probes" . | nindent 4 }}
     env: {{- include "gavel.env" . | nindent 6 }}
-      # An image of 0.3.0 would refuse it as a flag.
+      # If the two volumes share a disk, the replica starts, and its witness counts as none.
       - {name: GAVEL_WITNESS_SHARES_DEVICE, value: "true"}
     args:
       - server

@@ -1,4 +1,5 @@
-//! Attempts whose workers have fallen silent, and may yet return with their results. From cluster version 7 on.
+//! Attempts whose workers have fallen silent, and may yet return with their results. Only for attempts that began at
+//! cluster version 7: see `table` for later ones.
 //!
 //! When a lease runs out, the attempt *lapses*. A job that may run again is *released*: it waits for another worker, as
 //! after any loss. One that the loss would end for good stays open instead, since giving it up would gain nothing.
@@ -10,12 +11,12 @@ use std::{
     time::Duration,
 };
 
-use gavel_types::{AttemptError, KeyId, Names, Sequence, SessionId, Token};
+use gavel_types::{AttemptError, KeyId, Names, QueueScope, Sequence, SessionId, Token};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use super::{
-    Attempt, Phase, Setbacks,
+    Attempt, Event, Phase, Setbacks,
     setbacks::Fate,
     stops::{Late, of_session},
 };
@@ -119,6 +120,7 @@ impl State {
     /// Whether some job stays open only because its worker may return.
     pub fn awaits_a_silent_worker(&self) -> bool {
         self.lapses.rows.by_token.values().any(|lapse| matches!(lapse.stage, Stage::Open(_)))
+            || self.table.awaits_a_silent_worker()
     }
 
     fn add_lapse(&mut self, lapse: Lapse) {
@@ -153,6 +155,11 @@ impl State {
         by_token.into_values().for_each(|lapse| self.add_lapse(lapse));
     }
 
+    /// The jobs that a worker could still end by returning.
+    pub(crate) fn jobs_with_silent_attempts(&self) -> BTreeSet<KeyId> {
+        self.lapses.by_job.keys().copied().chain(self.table.released_jobs()).collect()
+    }
+
     /// A restore from a backup ends every session and attempt.
     pub(crate) fn forget_lapses(&mut self) {
         while let Some((&token, _)) = self.lapses.rows.by_token.first_key_value() {
@@ -177,6 +184,10 @@ impl State {
     /// Gives up an attempt whose worker is silent, as far as that helps its job.
     #[cold]
     pub(crate) fn lapse_attempt(&mut self, slot: Slot, ending: Ending) {
+        let &Attempt { token, worker, dispatch, .. } = self.jobs.rows[slot].attempt().expect("it is running");
+        if self.is_tabled(token) && !self.workers.overdue.contains(worker, dispatch) {
+            return self.tell_attempt(slot, Event::LeaseEnded(ending));
+        }
         let until = self.head.outages.served(self.time()) + RETURN_WITHIN;
         self.lapse_until(slot, ending, until);
     }
@@ -209,8 +220,9 @@ impl State {
     }
 
     /// Follows the abort of a transaction, which may be all that kept a lapsed attempt open.
-    pub(super) fn review_lapse(&mut self, slot: Slot) {
-        let Some(&token) = self.lapses.by_job.get(&self.jobs.rows[slot].id) else { return };
+    pub(super) fn review_lapse(&mut self, token: Token) {
+        let Some(lapse) = self.lapses.rows.by_token.get(&token) else { return };
+        let slot = self.jobs.rows.find(lapse.job).expect("a running job is in memory");
         if self.workers.has_lease(self.lapses.rows.by_token[&token].attempt.worker) {
             // Its worker has just returned, and has been told that it stands.
             return;
@@ -226,7 +238,9 @@ impl State {
     /// The job's latest attempt can no longer be reinstated, if it ever could.
     #[inline]
     pub(super) fn forget_lapse_of(&mut self, job: KeyId) {
-        if let Some(&token) = self.lapses.by_job.get(&job) {
+        if !self.lapses.by_job.is_empty()
+            && let Some(&token) = self.lapses.by_job.get(&job)
+        {
             self.forget_lapse(token);
         }
     }
@@ -336,6 +350,18 @@ impl State {
         let slot = self.jobs.rows.find(lapse.job)?;
         let job = &self.jobs.rows[slot];
         (job.attempt().is_none() && (job.id == completion.job || job.is_called(completion.job))).then_some(slot)
+    }
+
+    /// False if the token is that of a lapsed attempt which may be outside these queues. A lapse does not name its
+    /// queue, so one on a stream goes by all of its worker's.
+    pub(super) fn has_lapsed_within(&self, token: Token, scope: &QueueScope) -> bool {
+        match self.lapses.rows.by_token.get(&token) {
+            None => true,
+            Some(Lapse { take: Some(_), .. }) => self.takes.ended_in(token).is_none_or(|queue| scope.includes(queue)),
+            Some(Lapse { attempt, .. }) => self.workers.entry_if_kept(attempt.worker).is_none_or(|entry| {
+                self.workers.pools().queues(entry.pool()).iter().all(|queue| scope.includes(queue))
+            }),
+        }
     }
 
     /// Whether the lapsed attempt is one of these workers'.

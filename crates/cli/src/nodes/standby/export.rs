@@ -65,7 +65,7 @@ impl Exporter {
 
     fn export(&mut self) -> anyhow::Result<()> {
         // First, since the next file may need the room.
-        self.delete_old_chains()?;
+        self.tidy();
         let (copy, _) = StandbyCopy::open(&self.data)?;
         if self.chain.as_ref().is_some_and(|chain| chain.last.position == copy.held.position) {
             return Ok(());
@@ -83,7 +83,15 @@ impl Exporter {
         write(&copy, None, &folder, 0, &self.data).inspect_err(|_| _ = fs::remove_dir(&folder))?;
         tracing::info!(folder = %folder.display(), "exported a whole backup");
         self.chain = Some(Chain { folder, began: Instant::now(), files: 1, last: copy.held });
-        self.delete_old_chains()
+        self.tidy();
+        Ok(())
+    }
+
+    /// An old chain that stays must not stop new ones.
+    fn tidy(&self) {
+        if let Err(error) = self.delete_old_chains() {
+            tracing::error!("cannot delete old exports: {error:#}");
+        }
     }
 
     /// The newest is always kept.
@@ -106,12 +114,13 @@ impl Exporter {
         chains.sort();
         chains.pop();
         let is_current = |folder: &PathBuf| self.chain.as_ref().is_some_and(|chain| chain.folder == *folder);
+        let mut outcome = Ok(());
         for (folder, written_at) in chains {
             if !is_current(&folder) && written_at.elapsed().is_ok_and(|age| age > self.keep) {
-                fs::remove_dir_all(&folder).with_context(|| format!("cannot delete {}", folder.display()))?;
+                outcome = outcome.and(fs::remove_dir_all(&folder).with_context(|| folder.display().to_string()));
             }
         }
-        Ok(())
+        outcome
     }
 }
 

@@ -23,12 +23,15 @@ use crate::{
 /// A large snapshot takes long to encode, so each failure doubles it.
 const LEAST_PATIENCE: Duration = Duration::from_secs(1);
 const MOST_PATIENCE: Duration = Duration::from_secs(60);
+/// A source that never fails may outlast every other member that it was listed with.
+const RELIST_EVERY: Duration = Duration::from_secs(1);
 const START_AFRESH: &str = "If that is the cluster to protect, start the standby on an empty directory";
 
 pub(super) struct Source {
     given: Endpoints,
     /// The members' addresses, as last listed. Those that were given may be gateways', which give no backups.
     members: Vec<String>,
+    listed_at: Instant,
     runtime: Handle,
     current: Option<(String, Admin)>,
     /// The addresses that have failed since the last success, in that order.
@@ -38,7 +41,8 @@ pub(super) struct Source {
 
 impl Source {
     pub(super) fn new(given: Endpoints, runtime: Handle) -> Self {
-        Self { given, members: Vec::new(), runtime, current: None, failed: Vec::new(), patience: 5 * LEAST_PATIENCE }
+        let (members, listed_at) = (Vec::new(), Instant::now());
+        Self { given, members, listed_at, runtime, current: None, failed: Vec::new(), patience: 5 * LEAST_PATIENCE }
     }
 
     /// Starts a backup of the cluster that `held` is of. It holds all that was acknowledged before this call.
@@ -53,6 +57,14 @@ impl Source {
             self.current = Some(runtime.block_on(self.connect(held))?);
         }
         let (address, admin) = self.current.clone().expect("it has just been chosen");
+        if self.listed_at.elapsed() >= RELIST_EVERY && !self.given.fixed_endpoints {
+            let status = runtime.block_on(async { timeout(self.patience, admin.status()).await });
+            let status = status.with_context(|| format!("{address} does not answer"))?;
+            let status = status.with_context(|| format!("{address} gives no status"))?;
+            if status.unavailable.is_none() && held.is_some_and(|held| is_of(held, &status)) {
+                self.note_members(&status);
+            }
+        }
         let since = base.map(|base| postcard::to_stdvec(&base)).transpose()?.unwrap_or_default();
         let (asked_at, patience) = (Instant::now(), self.patience);
         let answer = runtime.block_on(async { timeout(patience, admin.backup_for_standby(since, report)).await });
@@ -65,6 +77,11 @@ impl Source {
             answer => answer.with_context(|| format!("{address} gives no backup"))?,
         };
         Ok(Download { address, asked_at, bytes: 0, chunks, unread: Bytes::new(), patience, runtime })
+    }
+
+    fn note_members(&mut self, status: &Status) {
+        let addresses = status.members.iter().map(|member| member.address.clone());
+        (self.members, self.listed_at) = (addresses.filter(|address| !address.is_empty()).collect(), Instant::now());
     }
 
     pub(super) fn note_success(&mut self, took: Duration) {
@@ -111,8 +128,7 @@ impl Source {
             );
         };
         if !self.given.fixed_endpoints {
-            let addresses = status.members.iter().map(|member| member.address.clone());
-            self.members = addresses.filter(|address| !address.is_empty()).collect();
+            self.note_members(status);
         }
 
         // The leader's network is the busiest, and every write waits for that replica.

@@ -6,6 +6,7 @@ transaction the connection has next. So each inherits the scope that started it,
 
 import contextlib
 import contextvars
+import dataclasses
 import functools
 import inspect
 import threading
@@ -27,13 +28,23 @@ _FOREIGN = (
 )
 
 
+@dataclasses.dataclass
+class Setup:
+    """How a connection was at its first join in a `run_transaction`. A rollback can silently undo that."""
+
+    options: dict[str, object] | None = None
+    isolation: int | None = None
+
+
 class Scope:
     """A try, or the call of its function. All the tries of one `run_transaction` share their `fences`."""
 
-    def __init__(self, fences: "set[Fence]") -> None:
+    def __init__(self, fences: "dict[Fence, Setup]") -> None:
         self.fences = fences
         self.outer = _current.get()
         self.is_over = False
+        self.calls_under_way: list[None] = []
+        """On the connections that it holds. It is a count that threads can share."""
 
     def end(self) -> None:
         self.is_over, self.outer = True, None
@@ -60,17 +71,21 @@ class Fence:
 
     def __init__(self) -> None:
         self.holder: Scope | None = None
-        self.calls_under_way: list[None] = []
-        """A count that threads can share."""
 
     @staticmethod
-    def around(target: object, methods: tuple[str, ...] = ()) -> "Fence":
+    def around(target: object, methods: tuple[str, ...] = (), *, are_inner: bool = False) -> "Fence":
+        """Inner methods are called only by the target itself, so they need not keep it from being dropped."""
         fence: Fence | None = vars(target).get(_FENCE)
         if fence is None:
             fence = vars(target)[_FENCE] = Fence()
             for name in filter(functools.partial(hasattr, target), methods):
-                vars(target)[name] = fence._checking(getattr(target, name))
+                vars(target)[name] = fence._checking(getattr(target, name), are_inner)
         return fence
+
+    @property
+    def setup(self) -> Setup:
+        assert self.holder
+        return self.holder.fences[self]
 
     def check(self) -> None:
         scope = _current.get()
@@ -81,17 +96,18 @@ class Fence:
                 raise Invalid("invalid", _LEFT_BEHIND)
             scope = scope.outer
 
-    def _checking(self, method: Callable[..., object]) -> Callable[..., object]:
-        # With no cycle, a connection that is dropped is still closed at once.
-        find: Any = weakref.WeakMethod(method) if inspect.ismethod(method) else lambda: method
+    def _checking(self, method: Callable[..., object], is_inner: bool) -> Callable[..., object]:
+        find: Any = weakref.WeakMethod(method) if is_inner and inspect.ismethod(method) else lambda: method
 
         def checked(*arguments: object, **options: object) -> object:
-            self.calls_under_way.append(None)
+            holder = self.holder
+            calls = holder.calls_under_way if holder else []
+            calls.append(None)
             try:
                 self.check()
                 return find()(*arguments, **options)
             finally:
-                self.calls_under_way.pop()
+                calls.pop()
 
         return checked
 

@@ -14,6 +14,7 @@ import java.util.Set;
 final class MysqlBranch extends Branch {
   private static final int FORMAT_ID = 1_734_440_549;
   private static final int LONGEST_QUALIFIER = 64;
+  private static final int NO_PROCEDURE = 1305;
   private static final int NO_SUCH_XID = 1397;
   private static final Set<Integer> WAS_ROLLED_BACK = Set.of(1613, 1614);
   private static final Set<Integer> CONFLICTS = Set.of(1205, 1213, 1613, 1614);
@@ -23,7 +24,9 @@ final class MysqlBranch extends Branch {
       1370, "this user may not join a branch; run `GRANT EXECUTE, INSERT ON DATABASE.* TO USER`",
       1400, "this connection is in a transaction already; join it first");
   private static final String RESTORE_TIMEOUT =
-      "SET innodb_lock_wait_timeout = COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout), @gavel_lock_wait = NULL";
+      "SET innodb_lock_wait_timeout = CAST(COALESCE(@gavel_lock_wait, @@innodb_lock_wait_timeout) AS UNSIGNED), "
+          + "lock_wait_timeout = CAST(COALESCE(@gavel_table_wait, @@lock_wait_timeout) AS UNSIGNED), "
+          + "@gavel_lock_wait = NULL, @gavel_table_wait = NULL";
 
   /** Set once the transaction has started. */
   private String xid;
@@ -44,7 +47,8 @@ final class MysqlBranch extends Branch {
     try {
       String tag;
       try (Statement statement = connection.createStatement();
-          ResultSet row = statement.executeQuery("CALL gavel_begin_branch(" + where() + ")")) {
+          ResultSet row = statement.executeQuery(
+              "CALL gavel_begin_branch(" + literal(shard) + ", " + literal(cluster.getCluster()) + ", NULL)")) {
         row.next();
         tag = row.getString(1);
       }
@@ -62,18 +66,20 @@ final class MysqlBranch extends Branch {
   @Override
   void prepare(int place, String name) throws SQLException {
     try {
-      boolean needsProof;
-      try (Statement statement = connection.createStatement()) {
-        needsProof = statement.execute("CALL gavel_mark_branch(" + where() + ", " + literal(name) + ")");
-      }
+      execute("CALL gavel_mark_branch(" + where() + ", " + literal(name) + ")");
       execute("XA END " + xid);
       fate = Fate.INTACT;
       execute("XA PREPARE " + xid);
-      if (needsProof) { // A source that shuts down answers OK to prepares that no replica has.
-        execute("CALL gavel_prove_branch()");
-      }
     } catch (SQLException e) {
       throw withCure(e, null);
+    }
+    // A source that is read-only, or shutting down, answers OK to prepares that its successor will lack.
+    try {
+      execute("CALL gavel_prove_branch()");
+    } catch (SQLException e) {
+      if (e.getErrorCode() != NO_PROCEDURE) { // An older adapter has no proof.
+        throw e;
+      }
     }
   }
 
