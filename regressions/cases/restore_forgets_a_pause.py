@@ -1,4 +1,4 @@
-"""A queue is paused after the backup, to keep its jobs from running. The restored cluster must not start them unasked."""
+"""A queue is paused after the backup, to keep its jobs from running. A restore must not start them unasked."""
 
 from ..rig import Cluster, expect, gavel
 from ..rig.restores import back_up, take
