@@ -95,7 +95,7 @@ pub use schedules::{Schedule, ScheduleChange, Tick, TickKind};
 pub use shards::{Context, Hindrance, Origin, Removal, RemovalMark, ShardSummary, Trouble, UnappliedPart};
 pub use survey::*;
 pub use takes::{AttemptReport, AttemptState, AttemptStatus, OfferId, Take, TakeId, TakeProgress};
-pub use transactions::{Doubt, Evidence};
+pub use transactions::{Crowding, Doubt, Evidence};
 pub use upgrade::{Upgrade, convert_record};
 pub use version::{ProposedVersion, Versions};
 pub use view::View;
@@ -179,6 +179,7 @@ pub struct State {
     takes: takes::Takes,
     stops: jobs::Stops,
     lapses: jobs::Lapses,
+    table: jobs::AttemptTable,
     /// What is left, in the entry being applied, for deciding transactions as their votes arrive.
     decision_budget: budget::Budget,
     /// No record that the entry being applied finishes expires before this. It is worked out for the first of them.
@@ -301,6 +302,7 @@ impl State {
             .flatten()
             .chain(self.takes.next_deadline())
             .chain(self.stops.next_timer())
+            .chain(self.table.next_timer())
             .min()
     }
 

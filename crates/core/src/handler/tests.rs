@@ -3,6 +3,8 @@
 mod claims;
 mod gathering;
 mod imported;
+mod invitations;
+mod settlements;
 mod shelf;
 mod takes;
 mod threads;

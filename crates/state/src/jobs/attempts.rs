@@ -5,11 +5,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use gavel_types::{
     AttemptError, ClusterVersion, Completion, JobSpec, JobState, KeyId, Keyed, Names, QueueScope, Sequence, SessionId,
+    Token,
 };
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use super::{Attempt, Jobs, Phase, Setbacks, setbacks::Fate};
+use super::{Attempt, Event, Jobs, Phase, Setbacks, Stage, setbacks::Fate};
 use crate::{
     BulkId, Effect, Ending, OfferId, ROW_BYTES, State,
     collections::Slot,
@@ -96,11 +97,6 @@ impl Jobs {
         named.or_else(|| self.by_token.get(&completion.token).copied().filter(is_alias))
     }
 
-    /// Whether the job has been cancelled, and stays open only until a transaction that would complete it is decided.
-    pub(crate) fn has_deferred_cancellation(&self, id: KeyId) -> bool {
-        self.rows.get(id).and_then(|job| job.attempt()?.pin.as_ref()).is_some_and(|pin| pin.cancelled)
-    }
-
     pub(crate) fn is_pinned(&self, slot: Slot) -> bool {
         self.rows[slot].attempt().is_some_and(|attempt| attempt.pin.is_some())
     }
@@ -133,7 +129,10 @@ impl State {
     }
 
     pub(crate) fn start_attempt(&mut self, slot: Slot, worker: SessionId) -> Sequence {
-        self.forget_lapse_of(self.jobs.rows[slot].id);
+        if self.jobs.rows[slot].attempts > 0 {
+            self.forget_lapse_of(self.jobs.rows[slot].id);
+            self.supersede_attempt_of(self.jobs.rows[slot].id);
+        }
         let token = self.head.counters.token.next();
         self.head.counters.token = token;
         let job = &mut self.jobs.rows[slot];
@@ -173,18 +172,45 @@ impl State {
         self.conclude_attempt(slot, ending, may_still_run);
     }
 
+    /// For the worker's own word about the attempt that this job is running.
+    #[inline]
+    pub(crate) fn report_ending(&mut self, slot: Slot, ending: Ending) {
+        let may_still_run = matches!(ending, Ending::Cancelled | Ending::Overran);
+        if self.is_plain(slot, may_still_run) {
+            self.close_attempt(slot, ending, may_still_run);
+        } else {
+            self.tell_attempt(slot, Event::Report(ending));
+        }
+    }
+
     /// If its handler `may_still_run`, and its worker will say when that has stopped, the attempt lingers.
+    #[inline]
     pub(crate) fn conclude_attempt(&mut self, slot: Slot, ending: Ending, may_still_run: bool) {
+        if self.is_plain(slot, may_still_run) {
+            self.close_attempt(slot, ending, may_still_run);
+        } else {
+            self.tell_attempt(slot, Event::End { ending, may_still_run });
+        }
+    }
+
+    /// Whether the table has no say in an ending, or would only have it recorded, as for nearly all.
+    #[inline]
+    fn is_plain(&self, slot: Slot, may_still_run: bool) -> bool {
+        let token = || self.jobs.rows[slot].attempt().expect("only a running job has an attempt to end").token;
+        if may_still_run { !self.is_tabled(token()) } else { self.table.rows.is_idle() || !self.table.has_row(token()) }
+    }
+
+    /// Records the ending, or holds it back. Only an attempt from before the table `may_still_run` here.
+    pub(crate) fn close_attempt(&mut self, slot: Slot, ending: Ending, may_still_run: bool) {
         let job = &self.jobs.rows[slot];
         let attempt = job.attempt().expect("only a running job has an attempt to end");
         if attempt.pin.is_some() {
-            return self.defer_ending(slot, ending);
+            self.defer_ending(slot, ending);
+            return;
         }
         if self.takes.holds(attempt.token) {
             return self.end_taken_attempt(attempt.token, job.id, slot, ending, may_still_run);
         }
-        let id = job.id;
-        let Attempt { token, worker, dispatch, .. } = *attempt;
         let notice = if may_still_run && self.linger_on_stream(slot) {
             Effect::Stop
         } else if ending.is_workers_own() {
@@ -192,9 +218,18 @@ impl State {
         } else {
             Effect::Revoke
         };
+        self.record_ending(slot, ending, notice);
+    }
+
+    #[inline(always)]
+    pub(super) fn record_ending(&mut self, slot: Slot, ending: Ending, notice: fn(SessionId, Sequence) -> Effect) {
+        let job = &self.jobs.rows[slot];
+        let (id, &Attempt { token, worker, dispatch, .. }) = (job.id, job.attempt().expect("it has yet to end"));
         self.out.effects.push(notice(worker, dispatch));
         self.workers.overdue.remove(worker, dispatch);
-        self.stops.rows.late.remove(&(worker, dispatch));
+        if !self.stops.rows.late.is_empty() {
+            self.stops.rows.late.remove(&(worker, dispatch));
+        }
 
         let job = &self.jobs.rows[slot];
         let is_repeat = job.has_failed_on(worker);
@@ -233,7 +268,8 @@ impl State {
         self.finish_job(slot, state(self.jobs.rows[slot].for_the_record()), error);
     }
 
-    fn defer_ending(&mut self, slot: Slot, ending: Ending) {
+    /// Returns false if there is no room for it, so that its worker must send it again.
+    pub(super) fn defer_ending(&mut self, slot: Slot, ending: Ending) -> bool {
         // To set room aside for the largest in every transaction would leave little else.
         let fits = ending.bytes() <= ROW_BYTES || self.jobs.bytes + ending.bytes() <= self.head.settings.backlog_bytes;
         self.change_attempt(slot, |attempt| {
@@ -245,6 +281,17 @@ impl State {
                 _ => (pin.is_ending_owed, attempt.deadline) = (true, None),
             }
         });
+        fits
+    }
+
+    /// Whether the job has been cancelled, and stays open only because a transaction or a result may have come first.
+    pub(crate) fn has_deferred_cancellation(&self, id: KeyId) -> bool {
+        let attempt = self.jobs.rows.get(id).and_then(|job| job.attempt());
+        attempt.is_some_and(|it| it.pin.as_ref().is_some_and(|pin| pin.cancelled) || self.is_recalled(it.token))
+    }
+
+    fn is_recalled(&self, token: Token) -> bool {
+        self.table.has_row(token) && matches!(self.stage_of(token), Stage::Recalled(_))
     }
 
     /// For a job whose cancellation has just been deferred, and which may yet succeed.
@@ -287,10 +334,14 @@ impl State {
 
     /// Whether a completion can never end an attempt outside these queues. A token that is yet to be issued may be any's.
     pub fn completes_within(&self, completion: &Completion, scope: &QueueScope) -> bool {
+        if let Some(queue) = self.table.queue_of(completion.token) {
+            return scope.includes(queue);
+        }
         let view = CompletionView::of(completion);
         match self.jobs.completed_by(&view).or_else(|| self.released_job(&view)) {
             Some(slot) => scope.includes(self.queues.name(self.jobs.rows[slot].queue)),
-            None => completion.token <= self.head.counters.token,
+            // A job that is on the shelf now may be back by the time that the completion is applied.
+            None => completion.token <= self.head.counters.token && self.has_lapsed_within(completion.token, scope),
         }
     }
 
@@ -301,7 +352,7 @@ impl State {
             return Pinning::Taken;
         }
         // The attempt is over once its session is, although ending it may still be due work.
-        if self.workers.holder(attempt.worker).is_none() {
+        if self.workers.holder(attempt.worker).is_none() || self.is_recalled(attempt.token) {
             return Pinning::Stale;
         }
         if by.is_some_and(|by| !self.workers.is_among(attempt.worker, by)) {
@@ -318,6 +369,10 @@ impl State {
     /// A transaction is a result like any other, and may reach the log before its worker's claim does.
     fn pin_released_attempt(&mut self, completion: &CompletionView, by: Option<&Names>) -> Pinning {
         let token = completion.token;
+        if let Some(slot) = self.reopen_to_complete(token, completion.job, by) {
+            self.change_attempt(slot, |attempt| attempt.pin = Some(Box::default()));
+            return Pinning::Pinned;
+        }
         if self.released_job(completion).is_none() || by.is_some_and(|by| !self.has_lapsed_among(token, by)) {
             return Pinning::Stale;
         }
@@ -335,12 +390,21 @@ impl State {
         let slot = self.jobs.completed_by(completion).expect("a pinned attempt stays");
         if committed {
             self.pass_key_to(transaction, slot);
+            if self.rules().attempts_have_rows() {
+                let &Attempt { worker, dispatch, .. } = self.jobs.rows[slot].attempt().expect("it holds the token");
+                self.workers.note_completion(worker, dispatch);
+            }
         }
         let mut pin = None;
         self.change_attempt(slot, |attempt| pin = attempt.pin.take());
         let ending = match *pin.expect("a pinned attempt stays") {
             _ if committed => Ending::Succeeded(self.results.copy(completion.result)),
             Pin { deferred: Some(success @ Ending::Succeeded(_)), .. } => success,
+            Pin { cancelled: true, cancelled_in, deferred: None, is_ending_owed: true }
+                if self.is_tabled(completion.token) && !self.table.has_row(completion.token) =>
+            {
+                return self.tell_attempt(slot, Event::CancelledBehindAnEnding(cancelled_in));
+            }
             Pin { cancelled: true, cancelled_in, deferred, is_ending_owed } => {
                 cancelled_in.into_iter().for_each(|bulk| self.head.bulk_counts.count(bulk));
                 let may_still_run = !is_ending_owed && deferred.is_none_or(|ending| ending == Ending::Overran);
@@ -351,7 +415,8 @@ impl State {
                 if is_ending_owed {
                     self.ask_for_ending_again(slot);
                 }
-                return self.review_lapse(slot);
+                self.tell_row(completion.token, Event::Aborted);
+                return self.review_lapse(completion.token);
             }
         };
         self.end_attempt(slot, ending);

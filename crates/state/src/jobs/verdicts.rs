@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 use gavel_types::{Code, JobState, KeyId, Kind, Refusal};
 use rpds::RedBlackTreeSetSync;
 
-use super::{Job, Phase};
+use super::{Event, Job, Phase};
 use crate::{Ending, State, collections::Slot, encoding::CompletionView};
 
 /// How long a job whose turn has come waits before it asks again for its verdict.
@@ -85,12 +85,23 @@ impl State {
         self.finish_job(slot, JobState::Succeeded(Default::default()), None);
     }
 
+    /// Only a job that has started keeps its concurrency key through a delay. The lost cluster did start this one.
+    fn put_off_for_verdict(&mut self, slot: Slot) {
+        let (job, phase) = (&self.jobs.rows[slot], self.waiting(LOOK_AGAIN_AFTER));
+        let Some(key) = job.concurrency_id().filter(|_| job.attempts == 0) else { return self.set_phase(slot, phase) };
+        self.change_job(slot, |job| {
+            (job.attempts, job.phase) = (1, phase);
+            job.setbacks.get_or_insert_default().uncharged = 1;
+        });
+        self.note_key_started(key);
+    }
+
     /// Returns whether a ready job must not start. It is then no longer ready.
     #[inline]
     pub(crate) fn divert_for_verdict(&mut self, slot: Slot) -> bool {
         match self.jobs.verdicts.standing(|| self.jobs.rows[slot].first_id()) {
             None => return false,
-            Some(Standing::InDoubt) => self.set_phase(slot, self.waiting(LOOK_AGAIN_AFTER)),
+            Some(Standing::InDoubt) => self.put_off_for_verdict(slot),
             Some(Standing::Completed) => self.finish_by_verdict(slot),
         }
         true
@@ -101,11 +112,16 @@ impl State {
         if self.restoration().is_none() || !self.rules().doubts_name_one_transaction() {
             return Ok(());
         }
-        let Some(slot) = self.slot_of_completed(completion) else { return Ok(()) };
+        let released = self.job_released_by(completion.token, completion.job);
+        let Some(slot) = released.or_else(|| self.slot_of_completed(completion)) else { return Ok(()) };
         let job = &self.jobs.rows[slot];
         let why = match self.jobs.verdicts.standing(|| job.first_id()) {
             Some(Standing::Completed) => {
-                self.end_attempt(slot, Ending::Succeeded(Default::default()));
+                let success = Ending::Succeeded(Default::default());
+                match released {
+                    Some(_) => self.tell_row(completion.token, Event::Report(success)),
+                    None => self.end_attempt(slot, success),
+                }
                 return Ok(());
             }
             Some(Standing::InDoubt) => "a transaction that is in doubt may have completed this job".into(),

@@ -3,6 +3,9 @@
 mod confirming;
 mod late;
 mod offers;
+mod silent;
+mod stories;
+mod table;
 mod walks;
 
 use super::*;

@@ -33,6 +33,8 @@ class Branch(abc.ABC):
         self.shard = owner.shard
         self.connection = connection
         self.continuity = Continuity.UNPROVEN
+        self.isolation = 0
+        """How many levels above READ COMMITTED it is, where the join can tell."""
         self._owner = owner
         self._driver = driver
         self._prepared_as: str | None = None
