@@ -1,4 +1,4 @@
-"""A drill lists a spare that has joined the live group since the backup. On an empty disk, that spare joins the drill."""
+"""A drill lists a spare that has joined the live group since the backup. On an empty disk, it joins the drill."""
 
 from ..rig import PEER_PORT, Cluster, expect, gavel, stated_time, until
 from ..rig.cluster import Node

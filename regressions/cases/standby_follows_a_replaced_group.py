@@ -1,4 +1,4 @@
-"""A standby's source is the last of its group to be replaced, and an old chain of its exports cannot be deleted.
+"""A standby's source is the last of its group to be replaced, and an old chain of exports cannot be deleted.
 
 It must go on copying from the new replicas, and exporting.
 """
