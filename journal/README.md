@@ -21,6 +21,8 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [A thin leader: votes, reads and time all go through the log](decisions/a-thin-leader.md) | current |
 | [A thread for Rust workers' sessions](decisions/a-thread-for-sessions.md) | current |
 | [The promise check's timetable waits for whatever is late](decisions/a-timetable-that-waits.md) | current |
+| [A transaction's origin](decisions/a-transactions-origin.md) | current |
+| [A try owns its connections, in Python](decisions/a-try-owns-its-connections.md) | current |
 | [`--accept-data-loss` names one loss](decisions/accepting-one-loss.md) | current |
 | [An outage in a crowd](decisions/an-outage-in-a-crowd.md) | partly superseded |
 | [How a relay knows that a job is its row's own](decisions/an-outbox-row-owns-its-job.md) | current |
@@ -69,6 +71,7 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [Learning addresses](decisions/learning-addresses.md) | partly superseded |
 | [A MySQL shard and a TypeScript SDK were left out of 0.2.0](decisions/left-out-of-0-2-0.md) | current |
 | [Losing a region](decisions/losing-a-region.md) | current |
+| [Naming histories](decisions/naming-histories.md) | current |
 | [Naps, and three trials that gained nothing](decisions/napping.md) | current |
 | [Nothing is dropped at the edge](decisions/nothing-is-dropped-at-the-edge.md) | current |
 | [`--now` is no second clock](decisions/now-is-no-second-clock.md) | current |
@@ -76,6 +79,7 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [One control loop for overload](decisions/one-control-loop.md) | current |
 | [One outlier detector, and followers that depose a slow leader](decisions/one-outlier-detector.md) | current |
 | [One sync for each write](decisions/one-sync.md) | current |
+| [One table decides what becomes of an attempt](decisions/one-table-for-attempts.md) | current |
 | [Opening format 4](decisions/opening-format-4.md) | current |
 | [Operating gateways](decisions/operating-gateways.md) | current |
 | [Order by key, queues' limits and `run_at`](decisions/order-and-limits.md) | current |
@@ -88,6 +92,7 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [Three defaults of the PostgreSQL adapter](decisions/postgres-safe-defaults.md) | current |
 | [The PostgreSQL shard](decisions/postgres.md) | current |
 | [Each prepare names its transaction's shards](decisions/prepares-name-their-shards.md) | current |
+| [Proving that a prepare is replicated](decisions/proving-a-prepare.md) | current |
 | [Python's calls where gRPC cannot run](decisions/python-calls-where-grpc-cannot-run.md) | current |
 | [A Python worker's session shares nothing with its handlers](decisions/python-session-apart-from-handlers.md) | current |
 | [What a Python handler's value means](decisions/python-what-a-handlers-value-means.md) | current |
@@ -97,6 +102,7 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [A retry budget that binds](decisions/retry-budget.md) | partly superseded |
 | [Room on full disks](decisions/room-on-full-disks.md) | current |
 | [Running a queue from outside](decisions/running-a-queue-from-outside.md) | current |
+| [Rust calls a handler only when a thread is free](decisions/rust-calls-a-handler-when-a-thread-is-free.md) | current |
 | [Schedules](decisions/schedules.md) | current |
 | [SDKs for Python and Go](decisions/sdks.md) | current |
 | [Security](decisions/security.md) | current |
@@ -130,9 +136,11 @@ with `*Superseded` or `*Partly superseded`, and link to what replaced it.
 | [Tying every file to the log](decisions/tying-files-to-the-log.md) | current |
 | [The TypeScript SDK](decisions/typescript-sdk.md) | current |
 | [Measuring against etcd](decisions/versus-etcd.md) | current |
+| [Whose word is taken for a branch](decisions/vetting-branches.md) | current |
 | [What a key's shape means](decisions/what-a-keys-shape-means.md) | current |
 | [What becomes of a job](decisions/what-becomes-of-a-job.md) | current |
 | [What surrounds a node cannot stop it](decisions/what-surrounds-a-node-cannot-stop-it.md) | current |
+| [When Java encodes a payload](decisions/when-java-encodes-a-payload.md) | current |
 | [An attempt ends when its worker says so, or is given up](decisions/who-ends-an-attempt.md) | current |
 | [Writing the log](decisions/writing-the-log.md) | current |
 | [Keeping traffic within zones](decisions/zones.md) | current |
@@ -290,6 +298,7 @@ Reviews of the code, and of tests that were changed.
 - [Review of the runner that schedules each test](reviews/tests-as-jobs.md)
 - [Tests that changed between a0f2cf02 and 89804475](reviews/tests-changed-before-0-3-0.md)
 - [Tests that were changed with cluster version 7](reviews/tests-changed-with-version-7.md)
+- [Tests that changed with cluster version 8](reviews/tests-changed-with-version-8.md)
 - [Are nine changed tests as strict as they were?](reviews/tests-made-independent-of-speed.md)
 - [Which test passes each bound](reviews/tests-of-the-bounds.md)
 - [The tests that went with the old key store](reviews/tests-removed-with-the-key-store.md)
@@ -325,6 +334,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [Under `gavel worker`, a background process failed a job that exited with 0](bugs/a-background-process-failed-the-job.md)
 - [A backlog of refused calls outlasts a seed](bugs/a-backlog-outlasts-a-seed.md)
 - [A backoff on full disks stopped its queue](bugs/a-backoff-on-full-disks-stopped-its-queue.md)
+- [A backup straight after another was refused](bugs/a-backup-after-a-backup-was-refused.md)
 - [A backup to a pipe wrote nothing](bugs/a-backup-to-a-pipe-writes-nothing.md)
 - [A backup with one clock ran a delayed job again](bugs/a-backup-with-one-clock-reruns-a-job.md)
 - [On a terminal, a bulk command began only after its count](bugs/a-bulk-command-began-after-its-count.md)
@@ -334,14 +344,20 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [The lab's burst left only when all of it had been made](bugs/a-burst-left-only-when-it-was-whole.md)
 - [A burst, or a cancellation, ran through the disks' reserve](bugs/a-burst-ran-through-the-reserve.md)
 - [A healthy PostgreSQL shard passed for gone](bugs/a-busy-shard-passed-for-gone.md)
+- [After an upgrade, a busy worker stayed under the old rules](bugs/a-busy-worker-was-not-invited.md)
 - [A byte order mark retired a token key](bugs/a-byte-order-mark-retired-a-token-key.md)
 - [A payload with a byte order mark was not JSON](bugs/a-byte-order-mark-was-not-json.md)
 - [A caller that alone could reach a gateway heard no news of it](bugs/a-caller-that-alone-can-reach-a-gateway.md)
+- [A cancellation beat an earlier result that there was no room to hold back](bugs/a-cancellation-beat-a-result-that-had-no-room.md)
 - [A Python worker started jobs that had been cancelled seconds before](bugs/a-cancelled-python-job-starts.md)
+- [A chain of backups, and a standby, mixed two histories](bugs/a-chain-and-a-standby-mixed-two-histories.md)
 - [A chain broke when a retry with a timed key expired](bugs/a-chain-broke-when-a-timed-retry-expired.md)
+- [A program was killed just after its transaction had committed](bugs/a-claim-stopped-a-handler-after-its-commit.md)
+- [After a restore, a short cut sent a client back to the old cluster](bugs/a-client-went-back-to-the-old-cluster.md)
 - [A take that was over was given a job, which was lost](bugs/a-closed-take-was-given-a-job.md)
 - [A command waited for a stalled replica until its timeout](bugs/a-command-stays-with-a-stalled-replica.md)
 - [A congested gateway slowed its workers' search](bugs/a-congested-gateway-slowed-its-workers-search.md)
+- [A copied witness vouched for an old disk](bugs/a-copied-witness-vouched.md)
 - [A copy of a schedule's put was new to the next release](bugs/a-copy-of-a-put-was-new-to-the-next-release.md)
 - [A crowd passed the limit on embedded streams](bugs/a-crowd-passed-the-limit.md)
 - [A gateway that was cut off passed for congested](bugs/a-cut-passes-for-congestion.md)
@@ -349,6 +365,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A database that went back with both the cluster and its adapter was served](bugs/a-database-that-went-back-with-cluster-and-adapter.md)
 - [A database that went back together with the cluster was served](bugs/a-database-that-went-back-with-the-cluster.md)
 - [A dead run's claim unseated a sound replica](bugs/a-dead-claim-unseats-a-sound-replica.md)
+- [A dead HTTP worker's last job was charged for its timeout](bugs/a-dead-pollers-last-job-was-charged.md)
 - [A deferred line of two queues crawled](bugs/a-deferred-line-of-two-queues-crawled.md)
 - [A deferred trigger ran as the adapter's role](bugs/a-deferred-trigger-ran-as-the-adapter.md)
 - [A disk of unknown size was taken for full](bugs/a-disk-of-unknown-size-was-taken-for-full.md)
@@ -375,6 +392,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A long greeting in pieces was never taken](bugs/a-greeting-in-pieces.md)
 - [A hand-over does not allow for slow disks](bugs/a-hand-over-ignores-slow-disks.md)
 - [A held key holds up other due jobs on a full disk](bugs/a-held-key-holds-up-due-jobs-on-a-full-disk.md)
+- [A job and its completing transaction disagreed](bugs/a-job-and-its-completion-disagreed.md)
 - [A job that 0.1.0 had retried by name ran again](bugs/a-job-that-0-1-0-retried-by-name-ran-again.md)
 - [A job was charged for its neighbour's crash](bugs/a-job-was-charged-for-its-neighbours-crash.md)
 - [A key from a fast clock ran again after a restore](bugs/a-key-from-a-fast-clock-runs-again.md)
@@ -387,10 +405,15 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A leader that awaited room kept leading](bugs/a-leader-that-awaited-room-kept-leading.md)
 - [A leader that received no full packets kept leading](bugs/a-leader-that-received-no-full-packets.md)
 - [A leader whose reads hung kept leading](bugs/a-leader-whose-reads-hung-kept-leading.md)
+- [A result was refused if an HTTP lease ended just after the timeout](bugs/a-lease-that-ended-after-the-timeout-was-final.md)
 - [A directory that was left made up a majority](bugs/a-left-directory-made-up-a-majority.md)
+- [A witness that was left behind condemned a sound disk](bugs/a-left-witness-condemned-a-sound-disk.md)
 - [On a limited queue, a last attempt or a suspect never started](bugs/a-limited-queue-starved-a-job.md)
+- [A limited token completed another queue's job](bugs/a-limited-token-completed-a-shelved-job.md)
+- [A limited viewer read another team's data in a shard's trouble](bugs/a-limited-viewer-read-a-shards-trouble.md)
 - [A worker with a limited token was forbidden its own attempt](bugs/a-limited-worker-was-forbidden-its-own-attempt.md)
 - [After a restore, one shard's list got every transaction refused for good](bugs/a-list-fills-the-backlog.md)
+- [After a second restore, an honest shard's list stopped every replica](bugs/a-listed-part-had-a-branchs-number.md)
 - [A live gateway moved to a drill](bugs/a-live-gateway-moves-to-a-drill.md)
 - [A live HTTP worker's attempt ran on for a minute after its timeout](bugs/a-live-http-workers-timeout-waited.md)
 - [A token file that was briefly empty failed sound jobs for good](bugs/a-local-fault-failed-jobs-for-good.md)
@@ -409,31 +432,43 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A queue's name was split at its commas](bugs/a-queue-was-split-at-its-commas.md)
 - [A rate idled the workers that its queue shared, or was far from reached](bugs/a-rate-wasted-shared-workers.md)
 - [A read error in the log stopped every start](bugs/a-read-error-stopped-every-start.md)
+- [A read-only MySQL still prepared, and a planned switchover tore a transaction](bugs/a-read-only-mysql-still-prepared.md)
 - [A refused candidate held up the election](bugs/a-refused-candidate-held-up-the-election.md)
 - [A removed shard counted as unused only on some replicas](bugs/a-removed-shard-was-unused-on-some-replicas.md)
 - [Renewing certificates as root locked Compose's replicas out](bugs/a-renewal-locked-replicas-out.md)
 - [A transaction named after a job was refused when repeated in another case](bugs/a-repeat-in-another-case-was-refused.md)
 - [A repeated shard removal gives a running count as its total](bugs/a-repeated-shard-removal-gives-a-running-count.md)
+- [A replaced primary called committed work lost](bugs/a-replaced-primary-called-committed-work-lost.md)
 - [A replaced replica helped two old disks of five to pass for three](bugs/a-replaced-replica-beside-old-disks.md)
+- [A replaced worker ousted its successor, if that had lapsed](bugs/a-replaced-worker-ousted-a-lapsed-successor.md)
 - [A replacement by a voter shrinks the group](bugs/a-replacement-by-a-voter-shrinks-the-group.md)
 - [A replica needed room for two copies of itself](bugs/a-replica-needed-room-for-two-copies.md)
 - [An attempt stood again after its worker had reported it](bugs/a-reported-attempt-stood-again.md)
 - [A schedule's put that is resent with a new token counts as new](bugs/a-resent-put-with-a-new-token-counts-as-new.md)
 - [A restarted replica obeyed a revoked token](bugs/a-restarted-replica-obeyed-a-revoked-token.md)
 - [A restore missed replicas that were running at its own addresses](bugs/a-restore-misses-running-replicas.md)
+- [A restore passed beside a group that had moved](bugs/a-restore-passed-beside-a-group-that-had-moved.md)
+- [A restore ran a finished job again, because the backup had it in a backoff](bugs/a-restore-reran-a-job-in-its-backoff.md)
 - [A restored replica with `--trust-disk` chose its first epoch by its own clock](bugs/a-restored-disk-was-trusted.md)
+- [A large result failed a job that `tx.complete` completed](bugs/a-result-failed-a-completing-transaction.md)
 - [A retry waited for a dead HTTP worker](bugs/a-retry-waited-for-a-dead-http-worker.md)
 - [A retry's UUID was refused in the other letter case](bugs/a-retrys-uuid-in-the-other-case-was-refused.md)
+- [A worker that returned was given its own finished jobs again](bugs/a-returned-worker-was-given-its-own-jobs.md)
+- [A job was charged for a crash that a runaway handler had caused](bugs/a-runaway-handlers-neighbour-was-charged.md)
 - [A saved key read as `not_found`, in two ways](bugs/a-saved-key-read-as-not-found.md)
+- [A settled commit from after the backup left its job to run again](bugs/a-settled-commit-from-after-the-backup-ran-twice.md)
 - [A doubt that was settled as committed left its job lost](bugs/a-settled-commit-leaves-its-job-lost.md)
 - [A shard's removal ignored the entry's budget](bugs/a-shards-removal-ignored-the-budget.md)
 - [A short lease ran out before a failed gateway was left](bugs/a-short-lease-and-a-silent-gateway.md)
 - [Under `gavel worker`, a silent filter shortened a result](bugs/a-silent-filter-shortened-a-result.md)
 - [A silent stream hid the only gateway that served](bugs/a-silent-stream-hides-its-gateway.md)
 - [A restoring machine that was slightly slow ran a delayed job again](bugs/a-slightly-slow-restoring-machine-reruns-a-job.md)
+- [A slow backup filled its replica's disk, and a stop during one panicked](bugs/a-slow-backup-filled-its-replicas-disk.md)
 - [A slow filter hid `gavel: give up`](bugs/a-slow-filter-hid-give-up.md)
 - [A snapshot that was ahead of the simulator's keys](bugs/a-snapshot-ahead-of-the-simulators-keys.md)
 - [A stalled replica forgot its shards, and they were not told](bugs/a-stalled-replica-forgot-its-shards.md)
+- [A standby and a restore ran out of files](bugs/a-standby-and-a-restore-ran-out-of-files.md)
+- [A standby lost its group, left pages rotten, and stopped exporting](bugs/a-standby-lost-its-group-and-left-rot.md)
 - [The wide fleet collapsed on a full machine](bugs/a-starved-gateway-kept-to-one-loop.md)
 - [A starved gateway sends its streams away after an outage](bugs/a-starved-gateway-sends-its-streams-away.md)
 - [A starved replica sat on its workers' heartbeats](bugs/a-starved-replica-sat-on-heartbeats.md)
@@ -446,11 +481,14 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A test read one replica's view after waiting for another's](bugs/a-test-waits-for-the-wrong-view.md)
 - [A tick could not name its follow-ups](bugs/a-tick-could-not-name-its-follow-ups.md)
 - [A timeout charged a job for a crash that closed no stream](bugs/a-timeout-charged-a-job-for-a-silent-crash.md)
+- [An at-most-once job that timed out over HTTP was `failed`](bugs/a-timeout-over-http-was-called-a-failure.md)
 - [A torn persist record cost a rebuild](bugs/a-torn-persist-record-cost-a-rebuild.md)
 - [A trusted disk was taken for stale](bugs/a-trusted-disk-under-a-slow-clock.md)
 - [A database's URL led to another server than it does for psql](bugs/a-url-led-to-another-server.md)
+- [A verdict on a key tore another transaction](bugs/a-verdict-tore-another-transaction.md)
 - [A wait outlived its link, and panicked the replica](bugs/a-wait-outlived-its-link.md)
 - [A worker hung with SIGCHLD blocked](bugs/a-worker-hung-with-sigchld-blocked.md)
+- [A worker that never confirmed was given the same jobs for ever](bugs/a-worker-that-never-confirmed-hoarded-its-queue.md)
 - [A worker that woke stopped its successor for good](bugs/a-worker-that-woke-stopped-its-successor.md)
 - [A worker's programs were refused at the limit on streams](bugs/a-workers-programs-were-refused-at-the-limit.md)
 - [A prepared transaction that was missing still counted as a yes, or as applied](bugs/a-yes-for-a-missing-prepared-transaction.md)
@@ -459,6 +497,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [An adapter installed its tables under a running pg_restore](bugs/adapter-installed-under-a-load.md)
 - [An adapter that reached no cluster displaced the live one](bugs/adapter-with-no-cluster-displaced-another.md)
 - [Allocating a snapshot let jobs into its room](bugs/allocating-a-snapshot-let-jobs-in.md)
+- [An aborted completion left a queue above its `max_running`](bugs/an-aborted-completion-passed-max-running.md)
 - [An adapter with the wrong endpoints ended the sound one](bugs/an-adapter-for-another-cluster-ended-the-sound-one.md)
 - [A replica that was behind refused a sound `add`](bugs/an-add-refused-by-a-replica-that-is-behind.md)
 - [An earlier outage made a restore lose delayed jobs](bugs/an-earlier-outage-lost-delayed-jobs-in-a-restore.md)
@@ -474,6 +513,8 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [An idle crowd kept shards from a gateway that had just started](bugs/an-idle-crowd-kept-shards-from-a-new-gateway.md)
 - [An incremental backup continued another history](bugs/an-increment-continued-another-history.md)
 - [An offer that nobody claimed counted as an attempt](bugs/an-offer-counted-as-an-attempt.md)
+- [An OK passed for a replicated prepare](bugs/an-ok-passed-for-a-replicated-prepare.md)
+- [An outage freed the key of a handler that was still stopping](bugs/an-outage-freed-a-stopping-handlers-key.md)
 - [The outbox failed on a schema dump, on pasted names and in one driver](bugs/an-outbox-from-a-schema-dump.md)
 - [An outdated shard could commit the wrong payload from its queue](bugs/an-outdated-shard-claimed-before-its-queue-was-empty.md)
 - [An overdue job overtook others under a drifting clock](bugs/an-overdue-job-overtook-under-a-drifting-clock.md)
@@ -485,6 +526,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [Overlapping attempts starved each other](bugs/attempts-starve-each-other.md)
 - [Replicas that were cut off from a living leader were slow to replace it](bugs/backoff-beside-a-living-leader.md)
 - [Being level is counted in entries](bugs/being-level-is-counted-in-entries.md)
+- [The branches' settings were seen before they were durable](bugs/branch-settings-were-seen-before-they-were-durable.md)
 - [A bulk retry shuffles delayed jobs](bugs/bulk-retry-shuffles-delayed-jobs.md)
 - [Busy replicas starved their shards](bugs/busy-replicas-starved-their-shards.md)
 - [Bytes after a take's body hid that its caller had gone](bugs/bytes-after-a-take-hid-a-hang-up.md)
@@ -507,6 +549,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [Going back to the current disks, as the runbook says, leaves every replica recovering](bugs/current-disks-are-taken-for-old-ones.md)
 - [An adapter that never reached its database displaces its replacement](bugs/cut-off-adapter-displaces-its-replacement.md)
 - [A worker that has never reached the cluster can stop its successor](bugs/cut-off-worker-replaces-its-successor.md)
+- [Two flipped bits made a Go shard sell a seat twice](bugs/damage-turned-the-go-shards-checksum-off.md)
 - [One damaged page can stop the lists of failed and lost jobs for good](bugs/damaged-page-stops-the-lists-of-failed-jobs.md)
 - [Dead letters filled the disks](bugs/dead-letters-filled-the-disks.md)
 - [Dead shards got plain jobs refused, and stalled a shelved queue](bugs/dead-shards-filled-queues.md)
@@ -533,6 +576,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A Go shard hung when a scan's callback read a key](bugs/go-shard-hung-when-a-scan-read.md)
 - [A Go shard does not notice damage to its file](bugs/go-shard-serves-damaged-data.md)
 - [A Go shard does not notice damage to its file's list of free pages](bugs/go-shard-starts-with-a-damaged-free-list.md)
+- [Go sent an error, or a struct with no exported fields, as `{}`](bugs/go-wrote-payloads-as-empty-objects.md)
 - [The guide's HTTP worker cannot finish a job whose key is `.` or `..`](bugs/guides-http-worker-cannot-finish-a-dot-key.md)
 - [The guide's HTTP worker loses a job's result if its connection breaks](bugs/guides-http-worker-drops-a-result.md)
 - [H1: a follower with a hung disk counted as present](bugs/h1-a-hung-disk-counted-as-present.md)
@@ -569,12 +613,23 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A replica with room for its keys, but not for their index, exits at every start](bugs/index-fills-a-rebuilt-replicas-disk.md)
 - [After a restore, shards' lists of parts had no bound](bugs/inventories-without-bound.md)
 - [Tests of Java and of branches failed by chance](bugs/java-and-branch-tests-failed-by-chance.md)
+- [Java's and Node.js's clients were slow to find the cluster again](bugs/java-and-node-clients-were-slow-to-return.md)
+- [Healthy Java and Node.js workers stalled, and broken ones stayed](bugs/java-and-node-workers-stalled.md)
+- [Java and TypeScript handed back running handlers, and lost jobs that had not arrived](bugs/java-and-typescript-handed-back-running-handlers.md)
+- [Java and TypeScript saved payloads without their contents](bugs/java-and-typescript-lost-payloads-contents.md)
+- [Ordinary packaging broke the Java and TypeScript SDKs](bugs/java-and-typescript-packaging.md)
+- [A result decided its job wrongly, in Java and TypeScript](bugs/java-and-typescript-results-decided-jobs-wrongly.md)
+- [A Java branch had weaker isolation than was asked for](bugs/java-branches-had-weaker-isolation.md)
+- [A Java job and its completing transaction disagreed](bugs/java-job-and-its-completion-disagreed.md)
+- [Three of Java's tests on a starved machine](bugs/java-tests-on-a-starved-machine.md)
+- [A Java try did not own its connections](bugs/java-try-did-not-own-its-connections.md)
 - [A job that waits for room on the disks is said to wait for a worker](bugs/job-held-back-by-disks-blames-workers.md)
 - [After a restore, a job can be cancelled although the transaction that completes it commits](bugs/job-is-cancelled-although-its-doubt-commits.md)
 - [With `--completes` and `--wait saved`, a job succeeds although its transaction aborts](bugs/job-succeeds-although-its-transaction-aborts.md)
 - [Jobs that fell due filled the disks](bugs/jobs-that-fell-due-filled-the-disks.md)
 - [Jobs were "never read back"](bugs/jobs-were-never-read-back.md)
 - [Joined backups restored only the first](bugs/joined-backups-restore-only-the-first.md)
+- [Joins that were gathered tore a transaction, and others joined nothing](bugs/joins-raced-or-joined-nothing.md)
 - [During the upgrade from 0.2.0, a key in the query can be answered `not_found`](bugs/key-in-the-query-is-not-found-during-an-upgrade.md)
 - [The key `-help` prints the help, and exits with 0](bugs/key-spelled-help-is-not-saved.md)
 - [Keys took twice their size on XFS](bugs/keys-took-twice-their-size-on-xfs.md)
@@ -592,6 +647,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A large job on a gateway's thin link delays its errors](bugs/large-job-delays-a-gateways-errors.md)
 - [A large write got a late error on a gateway's thin link](bugs/large-write-got-a-late-error.md)
 - [Late errors under congestion: two more looks](bugs/late-errors-under-congestion.md)
+- [Late heartbeats put a timeout off for ever](bugs/late-heartbeats-put-a-timeout-off.md)
 - [The simulator's lease checker counted heartbeats from a stream that the worker had left](bugs/lease-checker-counted-stale-heartbeats.md)
 - [Healthy workers lost their leases while their homes could not reach the leader](bugs/leases-ended-behind-a-wedged-home.md)
 - [A token for some queues can hold up other queues' jobs](bugs/limited-token-shares-concurrency-keys.md)
@@ -604,10 +660,13 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [After `--rerun-jobs`, lost jobs on the shelf are neither listed nor counted](bugs/lost-jobs-on-the-shelf-are-in-no-list.md)
 - [Workers and shards whose machine was lost stayed attached](bugs/lost-machines-stayed-attached.md)
 - [After a restore, any shard could have a doubt aborted, and liars could keep honest shards out](bugs/lying-shards-after-a-restore.md)
+- [Made-up branches closed a shard for good](bugs/made-up-branches-closed-a-shard.md)
+- [Maintenance deadlocked with branches](bugs/maintenance-deadlocked-with-branches.md)
 - [Workers that share hundreds of limited and busy queues slow every commit](bugs/many-limited-queues-stall-commits.md)
 - [In Go and Python, a `Finish` that reaches another cluster fails its job for good](bugs/misdirected-finish-fails-the-job-for-good.md)
 - [A relay that reaches another cluster can mark sound rows as `refused`](bugs/misdirected-relay-refuses-sound-rows.md)
 - [`gavel token revoke` reported success for a mistyped id](bugs/mistyped-token-is-called-revoked.md)
+- [MySQL was accepted under settings that forget a prepare](bugs/mysql-settings-that-forget-a-prepare.md)
 - [The new command could not back up a replica of 0.2.0](bugs/new-command-could-not-back-up-the-last-release.md)
 - [In a closed cluster, a new job overtakes an overdue one with its concurrency key](bugs/new-job-overtakes-a-held-job.md)
 - [Each new segment of the log stopped writes on slow disks](bugs/new-segment-stopped-writes-on-slow-disks.md)
@@ -616,6 +675,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [The `gavel` of 0.2.0 can back up a drill in place of the live cluster](bugs/old-command-backs-up-a-drill.md)
 - [A backup that lacks a page can pass for a sound one](bugs/old-command-takes-a-partial-backup-for-sound.md)
 - [One bad value failed a whole Python batch](bugs/one-bad-value-failed-a-python-batch.md)
+- [One branch, or one statement, stopped an adapter](bugs/one-branch-or-statement-stopped-an-adapter.md)
 - [One payload can stop every relay of an outbox](bugs/one-payload-stops-the-outbox.md)
 - [A worker took one signal from `timeout` for two](bugs/one-signal-counted-as-two.md)
 - [After a restore, one token could use up the room for lists](bugs/one-token-takes-the-room-for-lists.md)
@@ -656,9 +716,11 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [Read errors that pass, on a majority, stop the group for good](bugs/passing-read-errors-stop-a-group.md)
 - [After a pause, a gateway can give jobs to takes whose connections have closed](bugs/paused-gateway-gives-jobs-to-closed-takes.md)
 - [A paused gateway of 0.2.0 can still lose a job after `gavel cluster upgrade`](bugs/paused-old-gateway-loses-a-job.md)
+- [A loop that enqueued parcels 1, 2 and 3 shipped 3, 3 and 3](bugs/payloads-were-encoded-late.md)
 - [With `--raw`, a pipe that is named twice as `@FILE` gives an empty payload](bugs/pipe-named-twice-gives-an-empty-payload.md)
 - [When every link lost full packets, probes deposed one leader after another](bugs/probes-deposed-one-leader-after-another.md)
 - [Python added a millisecond, so the same job got `key_reused`](bugs/python-added-a-millisecond.md)
+- [A branch in Python or Go could have weaker isolation than was asked for](bugs/python-and-go-had-weaker-isolation.md)
 - [A Python worker's `Finish` can join a drill, and then fails every job](bugs/python-finish-joins-a-drill.md)
 - [With a huge deadline, a Python call raises `ValueError` although its work is saved](bugs/python-huge-deadline-hides-a-saved-job.md)
 - [The Python SDK failed in forks, pools and servers](bugs/python-in-forks-pools-and-servers.md)
@@ -679,15 +741,18 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A repeated restore forgets how many shards there were](bugs/repeated-restore-forgets-a-missing-shard.md)
 - [A repeated take can be given an attempt that has passed its timeout](bugs/repeated-take-gets-a-timed-out-attempt.md)
 - [Replacing a gateway's token cut it off](bugs/replacing-a-gateways-token-cuts-it-off.md)
+- [Replicas of two histories served as one group](bugs/replicas-of-two-histories-served-as-one-group.md)
+- [Connected replicas waited for the name server](bugs/replicas-waited-for-the-name-server.md)
 - [After a restore, a resent retry ran its job again](bugs/resent-retry-runs-again-after-a-restore.md)
 - [A resent row went ahead of its line](bugs/resent-row-went-first.md)
 - [Takes that had been reset were given jobs](bugs/reset-takes-were-given-jobs.md)
 - [After a restore, a replica that restarts can run a key that a gateway still remembers](bugs/restarted-replica-runs-a-lost-key-again.md)
 - [A restore shuffles the lost jobs of a concurrency key if some were on the shelf](bugs/restore-shuffles-a-keys-lost-jobs.md)
 - [A schedule that is put again after a restore runs its new job at its old times](bugs/restored-schedule-ticks-by-its-replaced-times.md)
-- [Open jobs' results filled the disks](bugs/results-filled-the-disks.md)
+- [Results that were already owed filled the disks](bugs/results-filled-the-disks.md)
 - [Results that waited for transactions took memory past `--backlog-mib`](bugs/results-pass-the-backlog.md)
 - [A running Go shard voted on damaged data](bugs/running-go-shard-served-damaged-data.md)
+- [A shutdown freed the key of a handler that still ran, or charged its job](bugs/running-handlers-were-handed-back.md)
 - [The Rust SDK waited whenever the program's log did](bugs/rust-sdk-waited-for-the-log.md)
 - [A Rust shard without receipts stops after an election](bugs/rust-shard-without-receipts-stops-at-an-election.md)
 - [S1: workers' claims exhausted every replica's memory](bugs/s1-workers-claims-exhaust-memory.md)
@@ -703,10 +768,14 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [S8: unread answers piled up](bugs/s8-unread-answers.md)
 - [S9: calls that only waited got all other work refused](bugs/s9-waits-refuse-all-work.md)
 - [Seeds with workers that poll failed on documented behaviour](bugs/seeds-with-polling-workers-failed-on-documented-behaviour.md)
+- [SQLAlchemy and Django were told the wrong ending, or wrote apart from the branch](bugs/sessions-were-told-the-wrong-ending.md)
 - [Some set times ticked twice, or never, when the clocks changed](bugs/set-times-and-daylight-saving.md)
 - [`settle` does not wait for a shard that joined after the backup](bugs/settle-misses-a-shard-that-joined-after-the-backup.md)
 - [`settle --from` raced two verdicts for one key](bugs/settle-raced-two-verdicts.md)
+- [`settle --from` said that nothing was done, after verdicts that cannot be undone](bugs/settle-said-that-nothing-was-done.md)
 - [A shard or worker that has seen a higher epoch than its cluster's ignores all work, and nothing says so](bugs/shard-with-a-higher-fence-hangs-in-silence.md)
+- [A shutdown lost jobs that had never begun](bugs/shutdown-lost-jobs-that-had-not-begun.md)
+- [Silent connections stopped a standby](bugs/silent-connections-stopped-a-standby.md)
 - [The simulator's clients insisted on a full queue](bugs/simulated-clients-insisted-on-a-full-queue.md)
 - [Cancel, retry, dismiss and abort ignored `dry_run`](bugs/single-changes-ignored-dry-run.md)
 - [A slash in a password gets a URL refused](bugs/slash-in-a-password-is-refused.md)
@@ -717,6 +786,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A smaller disk fills, and its replica stops](bugs/smaller-disk-fills-and-stops.md)
 - [A snapshot that is meant to free room can stop every replica](bugs/snapshot-for-room-stops-every-replica.md)
 - [Sound replicas were shown as dead, and lists needed a majority](bugs/sound-replicas-were-shown-as-dead.md)
+- [Spring committed without an entity's change, or with a wrong one](bugs/spring-committed-without-an-entitys-change.md)
 - [A second `@-` got an empty payload](bugs/standard-input-named-twice.md)
 - [The status says that a restored cluster takes writes while it still waits for a replica](bugs/status-says-a-regrowing-cluster-takes-writes.md)
 - [Suspected: stock did not add up in two collapsed runs](bugs/stock-did-not-add-up-in-collapsed-runs.md)
@@ -735,6 +805,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [T5: the simulator's checker took `key_expired` for "had no effect"](bugs/t5-key-expired-taken-for-no-effect.md)
 - [T6: dependencies had never been checked against advisories](bugs/t6-advisories.md)
 - [One worker's takes shut other callers out](bugs/takes-shut-other-callers-out.md)
+- [A task of a failed try wrote into the next](bugs/task-of-a-failed-try-wrote-into-the-next.md)
 - [A gateway gave a frame 10 s, however steadily it came](bugs/ten-seconds-for-a-frame.md)
 - [Three tests depended on the machine's speed](bugs/tests-that-depended-on-speed.md)
 - [Text that EUC_JP alters stalled the outbox and stopped the shard](bugs/text-that-euc-jp-alters.md)
@@ -757,7 +828,9 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [Ticks from after a restored cluster's start are lost if it was down before the reopening](bugs/ticks-after-a-restore-are-lost.md)
 - [Timers and a key's line wait for each other on a full disk](bugs/timers-and-a-line-deadlock-on-a-full-disk.md)
 - [A second restore under a slow clock reused fencing tokens](bugs/tokens-after-a-second-restore.md)
+- [Fencing tokens repeated after a return to other disks](bugs/tokens-repeated-after-a-return-to-other-disks.md)
 - [`orphan-suffix` made too few orphans at full size](bugs/too-few-orphans-at-full-size.md)
+- [One item of 19 bytes stopped every replica](bugs/two-bodies-stopped-every-replica.md)
 - [Keys in a query that are not UTF-8 can become one key](bugs/two-keys-in-the-query-become-one.md)
 - [Two incidents filled no queue](bugs/two-outside-checks-filled-nothing.md)
 - [Two restores shared a lineage](bugs/two-restores-shared-a-lineage.md)
@@ -789,6 +862,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [Callers that left, or claimed again, left things behind](bugs/what-callers-leave-behind.md)
 - [Idle streams kept a slow leader, and four more faults of the crowd's fixes](bugs/what-congestion-excused.md)
 - [Three bugs that the fixes to disks left open](bugs/what-is-left-of-full-and-torn-disks.md)
+- [What reads a branch too early](bugs/what-reads-a-branch-too-early.md)
 - [Two rules for who admits a replica](bugs/who-admits-a-replica.md)
 - [A worker kept its revoked token's queues](bugs/worker-keeps-a-revoked-tokens-queues.md)
 - [X1: a witness that is restored together with its disk](bugs/x1-a-witness-restored-with-its-disk.md)

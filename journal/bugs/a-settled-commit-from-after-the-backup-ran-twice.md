@@ -24,12 +24,14 @@ Before its shard has reported, nothing names the job. So after `--rerun-jobs`, n
 
 **A bug in this fix.** A tester found that putting off a job with a concurrency key, which had never started, left the key's counts wrong: a commit then stopped every replica, and an abort blocked the key for good. What a job is to its key is inferred from its phase and its attempts. Such a job is now given one free attempt, which the lost cluster did make. The tests had no job with a key, and now have. The simulator's referee also had to learn that a job can succeed with no result, which it allows only after such a verdict.
 
-**Tests:** the last three in `crates/state/src/tests/origins.rs`. The tester's script passes.
+**Another.** The refused attempt went on running, and its SDK sent the completion again without end. So a backlog of the backup's jobs kept every slot, and one silent shard stopped new jobs after all, which a second tester showed. The refusal now also snoozes the attempt for 30 s. The price is that its handler runs that often until the shard reports.
+
+**Tests:** the last ones in `crates/state/src/tests/origins.rs`. The tester's script passes.
 
 ## What is left
 
 - A completion that every shard had applied leaves no doubt, so `--rerun-jobs` repeats it, as its documents say. That needs shards which remember recent outcomes.
 - A completion by branches has no prepare, and so no context.
-- A shard that joined after the backup is not waited for.
+- A shard that joined after the backup is not waited for, nor is any for a retry by hand. Snoozing a retry would repeat an at-most-once handler, so the retry itself should be refused while a shard is silent.
 - The next job of its concurrency key can start before the shards have applied the settled commit.
 - A lying shard can now hold a job back, until its doubt is aborted.

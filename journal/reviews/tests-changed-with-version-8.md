@@ -12,3 +12,20 @@ A rolling upgrade is from 0.4.0 only, so replicas and gateways of 0.3.0 are refu
 | `compressed_entries_wait_for_the_raise` | now `compressed_entries_outlast_a_roll`, since 0.4.0 compresses too. That version 6 never does is held by the simulator's `busy_entries_are_compressed_from_version_7_on…` |
 | `replicas_together_refuse_a_crowd…`, `test_a_caller_is_told_to_try_later…` | stricter. Both had come to accept any newcomer that got in, because the limit is sometimes lifted. A replica now counts those that it lets in for that reason, and the tests demand that each is counted |
 | `with_no_bug_on_the_tests_pass` | split in three, to run side by side |
+| `a_key_that_two_lost_histories…` | pinned to version 7. `origins.rs` holds version 8's rule |
+| `test_released_sdks.py`, `standby_outlives_every_replica`, the two `new_command_cannot…` | they use 0.4.0. **Nothing now runs 0.3.0's SDKs, or a roll at cluster version 6.** A tester did that roll by hand |
+| `reboots_beside_a_dead_replica_under_load`, Helm's upgrade | their witnesses are on a second device, since one on the data's disk no longer lasts |
+| the planted bug in cancellation | moved into the table of attempts |
+
+A review called the majority's test less strict, since it no longer shows that a majority counts by itself after an upgrade with everything stopped. It saw that by hand.
+
+## The simulator's referee
+
+Four of its rules were no longer the product's. Each exception is as narrow as the referee can see.
+
+| it now allows | only if |
+| --- | --- |
+| a job to succeed with no result | a lost transaction that completes it was settled as committed |
+| a job to start before an earlier one of its key | a lost transaction shows that the earlier one had started |
+| an attempt to be free, though it was lost alone | a handler that had been asked to stop was still on that worker. It does not demand that it be free |
+| an attempt to be free, with no report | its completion was in that entry, while a shard had yet to report after a restore |

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from pathlib import Path
 
+import psycopg
 import pytest
 
 import gavel
@@ -12,7 +13,7 @@ from rig import BUILT, PATIENCE, STEADY, Cluster, until
 from rig.bank import Books, MysqlBooks
 from rig.mysql import Mysql
 from rig.postgres import Postgres
-from test_branches_durability import writer
+from test_branches_durability import ALL_REPLAYED, writer
 from test_security import Secured
 
 BACKLOG = 1000
@@ -53,6 +54,30 @@ def test_a_token_commits_branches_only_once_it_has_prepared_one(kind: type, name
             last = client.run_transaction(writer(books, connection, "last"))
             assert client.get_transaction(last.key, wait="applied").applied
         assert (books.ledger(), len(books.marked())) == (["first", "last"], 2)
+
+
+def test_a_tokens_first_branch_leads_the_adapter_to_a_promoted_standby(name: str, tmp_path: Path) -> None:
+    """The old primary stays up, and denies that the branch is prepared."""
+    secured = Secured(tmp_path)
+    with contextlib.closing(secured.cluster), contextlib.closing(Postgres()) as server:
+        for role, holder in ("shard", name), ("client", "shop"):
+            secured.token(role, holder, tmp_path / holder)
+        books = Books(secured.cluster, server, name)
+        server.start_standby_beside()
+        books.url = f"postgres://postgres@127.0.0.1:{server.port},127.0.0.1:{server.port + 10}/{name}?connect_timeout=1"
+        books.start_adapter("--branches", "--ca-file", str(secured.ca_file), "--token-file", str(tmp_path / name))
+        books.until_open()
+        until("the standby has it all", lambda: server.sql(ALL_REPLAYED) == [(True,)])
+
+        shop = gavel.Credentials(secured.ca_file, token_file=tmp_path / "shop")
+        with (
+            gavel.Client(secured.endpoints, credentials=shop, deadline=PATIENCE) as client,
+            psycopg.connect(server.url(name, port=server.port + 10), autocommit=True) as new,
+        ):
+            new.execute("SELECT pg_promote()")
+            new.autocommit = False
+            key = client.run_transaction(writer(books, new)).key
+            assert client.get_transaction(key, wait="applied").applied
 
 
 def test_a_caller_that_is_believed_cannot_close_a_shard(name: str, tmp_path: Path) -> None:

@@ -1,12 +1,17 @@
 //! Finds out whether another server has taken the place of the one that the adapter is on.
 
-use tokio::time::timeout;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use tokio_postgres::error::SqlState;
 
 use super::{
     Error, Settings,
     address::{self, Address, silence_timeout},
     backend::Backend,
 };
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Succession {
     address: Address,
@@ -28,14 +33,24 @@ impl Succession {
     /// at the same address, if a proxy has been pointed elsewhere and has left the old connections open.
     pub async fn check(&self) -> Result<(), Error> {
         let Some(ours) = &self.timeline else { return Ok(()) };
-        for address in address::resolve(&self.settings.server).await {
-            if let Ok(other) = Backend::connect(&address, &self.settings).await
-                && timeline(&other, &self.settings).await.is_some_and(|theirs| theirs > *ours)
-            {
-                return Err(Error::Superseded { old: self.address.to_string(), new: address.to_string() });
+        loop {
+            let mut full = None;
+            for address in address::resolve(&self.settings.server).await {
+                match Backend::connect(&address, &self.settings).await {
+                    Ok(other) if timeline(&other, &self.settings).await.is_some_and(|theirs| theirs > *ours) => {
+                        return Err(Error::Superseded { old: self.address.to_string(), new: address.to_string() });
+                    }
+                    Err(Error::Postgres(error)) if error.code() == Some(&SqlState::TOO_MANY_CONNECTIONS) => {
+                        full = Some(address);
+                    }
+                    _ => {}
+                }
             }
+            // A new primary is often full, as every application reconnects.
+            let Some(address) = full else { return Ok(()) };
+            tracing::warn!(%address, "waiting to ask a server that has no connections left whether it is the primary");
+            sleep(ASK_AGAIN_AFTER).await;
         }
-        Ok(())
     }
 }
 

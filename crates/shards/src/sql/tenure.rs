@@ -99,6 +99,9 @@ pub struct Tenure<'a, D: Database> {
     /// The branches that have been found missing since the last checkpoint began.
     absent: Vec<Commit>,
     is_seeking_successor: bool,
+    /// Since the last search for a successor, and when the next may begin for that reason.
+    has_denied_a_branch: bool,
+    seek_successor_at: Instant,
     /// Counted from the last checkpoint, or from the last look for standbys.
     prove_primary_at: Option<Instant>,
     suspects: &'a mut Suspects,
@@ -145,6 +148,8 @@ impl<'a, D: Database> Tenure<'a, D> {
             branches: None,
             absent: Vec::new(),
             is_seeking_successor: false,
+            has_denied_a_branch: false,
+            seek_successor_at: Instant::now(),
             prove_primary_at: None,
             suspects,
             lanes: Lanes::new(runners.len()),
@@ -179,6 +184,7 @@ impl<'a, D: Database> Tenure<'a, D> {
                 _ = looks.tick() => {
                     self.explain_slow_parts(trouble);
                     self.look_for_standbys();
+                    self.follow_up_denials();
                 }
                 Some(()) = async { sleep_until(self.awaits_vote_until?.into()).await; Some(()) } => {}
             }
@@ -252,6 +258,15 @@ impl<'a, D: Database> Tenure<'a, D> {
         }
     }
 
+    /// A branch that is denied never commits, so no delivery would show that the applications have moved.
+    fn follow_up_denials(&mut self) {
+        if self.has_denied_a_branch && !self.is_seeking_successor && self.seek_successor_at <= Instant::now() {
+            (self.has_denied_a_branch, self.is_seeking_successor) = (false, true);
+            self.seek_successor_at = Instant::now() + PROVE_PRIMARY_EVERY;
+            self.look_for_successor(Vec::new());
+        }
+    }
+
     /// A checkpoint has followed their absence. Without a synchronous standby, a replaced primary finishes those too.
     fn look_for_successor(&mut self, absent: Vec<Commit>) {
         let database = self.database.clone();
@@ -310,7 +325,10 @@ impl<'a, D: Database> Tenure<'a, D> {
         match event {
             Event::Committed(commits) => commits.iter().for_each(|commit| self.book.acknowledge_branch(commit)),
             Event::Missing(commit) => self.absent.push(commit),
-            Event::Answered { part, vote } => self.book.voted(part, vote, None),
+            Event::Answered { part, vote, is_absent } => {
+                self.has_denied_a_branch |= is_absent;
+                self.book.voted(part, vote, None);
+            }
         }
     }
 

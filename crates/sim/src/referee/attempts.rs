@@ -27,14 +27,16 @@ pub(super) struct AttemptReferee {
     outlived_a_lease: BTreeSet<Token>,
     /// The attempts that have timeouts.
     timed: BTreeSet<Token>,
-    /// The sessions that have lapsed and not been resumed, with how many attempts each had.
-    lapsed: BTreeMap<SessionId, usize>,
+    /// The sessions that have lapsed and not been resumed, with how the attempts of each end.
+    lapsed: BTreeMap<SessionId, End>,
     by_token: BTreeMap<Token, (KeyId, u32)>,
     /// The attempts that have stood again after their jobs were released, each with its latest place among all that have.
     reinstated: BTreeMap<(KeyId, u32), u64>,
     reinstatements: u64,
     /// The dispatches that are over, and whose handlers have yet to stop.
     stopping: BTreeSet<(SessionId, Sequence)>,
+    /// Whether some shard had yet to say what it holds since a restore, after the last batch.
+    is_shard_silent: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,6 +55,8 @@ enum End {
     Unknown,
     /// Its session ended while it was running, among so many.
     Lost(usize),
+    /// It was lost alone, but for the handlers of attempts that were over and had yet to stop.
+    LostBesideStrays,
     /// It was taken over HTTP, and its lease may have lapsed.
     Lapsed,
 }
@@ -60,6 +64,13 @@ enum End {
 impl AttemptReferee {
     fn note_end(&mut self, (job, number): (KeyId, u32), end: End) {
         self.jobs.get_mut(&job).and_then(|attempts| attempts.get_mut(&number)).expect("it was dispatched").end = end;
+    }
+
+    fn loss(&self, session: SessionId) -> End {
+        match self.standing.get(&session).map_or(0, BTreeMap::len) {
+            1 if self.stopping.iter().any(|&(its, _)| its == session) => End::LostBesideStrays,
+            among => End::Lost(among),
+        }
     }
 
     /// For an attempt of a worker that polls, which has ended in a batch that has no report of it.
@@ -117,7 +128,7 @@ impl AttemptReferee {
         let is_newcomer = |worker| Some(worker) > first_worker && !self.proven.contains(&worker);
         let may_be_free = |attempt: &Attempt| match attempt.end {
             End::Declined => true,
-            End::HandedBack | End::Lapsed | End::Lost(2..) => !at_most_once,
+            End::HandedBack | End::Lapsed | End::LostBesideStrays | End::Lost(2..) => !at_most_once,
             End::Lost(_) => !at_most_once && is_newcomer(attempt.worker),
             End::Other | End::Unknown => false,
         };
@@ -129,7 +140,7 @@ impl AttemptReferee {
         let mut losses = 0;
         let is_free = |attempt: &&Attempt| match attempt.end {
             End::Declined | End::HandedBack => true,
-            End::Lapsed => {
+            End::Lapsed | End::LostBesideStrays => {
                 losses += 1;
                 false
             }
@@ -146,6 +157,9 @@ impl AttemptReferee {
 impl Referee {
     pub(super) fn check_attempts(&mut self, AppliedBatch { batch, applied, .. }: &AppliedBatch) {
         let (mut reported, mut by_token) = (BTreeMap::new(), BTreeMap::new());
+        let mut completing = BTreeSet::new();
+        let was_shard_silent = self.attempts.is_shard_silent;
+        self.attempts.is_shard_silent = self.log.model.shards_owing_inventories().next().is_some();
         for command in commands(batch) {
             match command {
                 Command::WorkerReport(session, report) => {
@@ -157,11 +171,12 @@ impl Referee {
                     }
                 }
                 Command::Begin(transaction, _) | Command::BeginFor(transaction, ..) => {
-                    self.attempts.pinned.extend(transaction.spec.completes.map(|completion| completion.token));
+                    completing.extend(transaction.spec.completes.map(|completion| completion.token));
                 }
                 _ => {}
             }
         }
+        self.attempts.pinned.extend(&completing);
 
         if batch.directives.iter().any(|directive| matches!(directive, Directive::ExpireWorker(_))) {
             self.attempts.note_expiry();
@@ -169,10 +184,7 @@ impl Referee {
 
         for effect in &applied.effects {
             match *effect {
-                Effect::Lapse(session) => {
-                    let attempts = self.attempts.standing.get(&session).map_or(0, BTreeMap::len);
-                    self.attempts.lapsed.insert(session, attempts);
-                }
+                Effect::Lapse(session) => _ = self.attempts.lapsed.insert(session, self.attempts.loss(session)),
                 Effect::SessionMoved(session) => _ = self.attempts.lapsed.remove(&session),
                 // What is reported of an attempt that is over shows nothing about its job or its worker.
                 Effect::Stop(session, number) if !self.stands(session, number) => {
@@ -208,7 +220,16 @@ impl Referee {
                             && matches!(effect, Effect::Revoke(..))
                             && self.attempts.lapsed.contains_key(&session) =>
                         {
-                            End::Lost(self.attempts.lapsed[&session])
+                            self.attempts.lapsed[&session]
+                        }
+                        // Its completion has been refused, until every shard has said what it holds.
+                        None if matches!(effect, Effect::Settle(..))
+                            && was_shard_silent
+                            && attempt.is_some_and(|(job, nth)| {
+                                self.attempts.token(job, nth).is_some_and(|token| completing.contains(&token))
+                            }) =>
+                        {
+                            End::Declined
                         }
                         None if self.attempts.polling.contains_key(&session) => {
                             self.attempts.end_of_take(attempt.expect("a poller outlasts its attempts"), effect)
@@ -219,9 +240,9 @@ impl Referee {
                     self.count("attempts with unusual endings");
                 }
                 Effect::Dismiss(session, _) => {
+                    let end = self.attempts.lapsed.remove(&session).unwrap_or(self.attempts.loss(session));
                     let lost = self.attempts.standing.remove(&session).unwrap_or_default();
-                    let among = self.attempts.lapsed.remove(&session).unwrap_or(lost.len());
-                    lost.values().for_each(|&attempt| self.attempts.note_end(attempt, End::Lost(among)));
+                    lost.values().for_each(|&attempt| self.attempts.note_end(attempt, end));
                 }
                 _ => {}
             }

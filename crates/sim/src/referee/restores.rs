@@ -275,6 +275,12 @@ impl Referee {
         })
     }
 
+    /// As a transaction from after a backup shows, by naming an attempt of the job.
+    pub(super) fn was_started_in_a_lost_cluster(&self, job: &str) -> bool {
+        let lost = self.keys.by_origin.values().filter(|submission| submission.is_lost);
+        lost.filter_map(|submission| submission.transaction()?.completes.as_ref()).any(|it| it.job_key == job)
+    }
+
     pub(super) fn note_act_for_lost_cluster(&mut self, origin: &Origin) {
         self.count("acts for lost clusters");
         if !self.keys.by_origin[origin].is_lost {

@@ -38,6 +38,7 @@ const SWEEP_EVERY: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// The same, for a branch that waits for a person.
 const RETRY_STUCK_AFTER: Duration = Duration::from_secs(10);
+const ABSENT: &str = "its database has none of that name prepared";
 
 /// A delivered commit whose marker has not been seen.
 #[derive(Clone)]
@@ -54,8 +55,8 @@ pub enum Event {
     Committed(Vec<Commit>),
     /// This server lacks the branch, as would a primary that has been replaced. See [`Branches::report_loss`].
     Missing(Commit),
-    /// The vote on a question.
-    Answered { part: u64, vote: Vote },
+    /// The vote on a question. If the branch `is_absent`, it may be on a server that has replaced this one.
+    Answered { part: u64, vote: Vote, is_absent: bool },
 }
 
 /// A branch that the resolver has, or has failed to end.
@@ -177,7 +178,7 @@ impl<T: Table> Branches<T> {
                 }
                 Question::IsItPrepared(name) => match resolver.table.find_prepared(&name).await {
                     Ok(Some(_)) => Ok(PREPARED),
-                    Ok(None) => Ok("its database has none of that name prepared"),
+                    Ok(None) => Ok(ABSENT),
                     Err(error) => Err(error.into()),
                 },
             };
@@ -269,12 +270,13 @@ impl<T: Table> Branches<T> {
             }
             Finished::Resolved { name, part, outcome } => self.take_outcome(name, part, outcome),
             Finished::Answered { part, word } => {
+                let is_absent = matches!(word, Ok(ABSENT));
                 // Always a yes, since an inventory could not tell a no from a function's, and would list it.
                 let vote = match word {
                     Ok(word) => Vote::yes(word),
                     Err(setback) => Vote::yes(describe::<T>(setback)?),
                 };
-                Ok(Some(Event::Answered { part, vote }))
+                Ok(Some(Event::Answered { part, vote, is_absent }))
             }
         }
     }
