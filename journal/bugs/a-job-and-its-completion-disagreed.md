@@ -11,3 +11,7 @@ A program under `gavel worker` completes its job from another process, and is ki
 **Tests.** `test_completions.py`, and "two completions" in `test_go_tries.py`.
 
 **Cost.** An entry in a map for each attempt. A handler can no longer catch the failure of its completion and succeed with another result.
+
+## A bug in this fix
+
+A tester's handler left its completion pending, was asked to stop, and repeated the call under its key. The bar called that refused, and the transaction then committed. While an earlier call may commit, the bar now answers `outcome_unknown`, in Python, Go, Rust and Java. To send the repeat would tell more, but a repeat of `run_transaction` has new branches, whose work may be half done. The tester's script covers Python and Go. The change to Rust and Java has no test.

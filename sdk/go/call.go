@@ -24,6 +24,8 @@ type call struct {
 	window *window
 	// The attempt that it would complete, if that is this process's.
 	completes *completing.Attempt
+	// That attempt's handler had been asked to stop, so the call is never sent.
+	isBarred bool
 
 	client *Client
 	// The latest try, or else why there is none.

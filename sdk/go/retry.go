@@ -30,8 +30,11 @@ func callOne[T any](ctx context.Context, client *Client, answerIn reader[T], c *
 
 // start makes the first try, unless the call cannot be sent.
 func (c *call) start(ctx context.Context, client *Client) {
-	c.completes.Sending(c.key)
-	if c.completes.IsBarred() {
+	isRepeat := c.completes.Sending(c.key)
+	if c.isBarred = c.completes.IsBarred(); c.isBarred && isRepeat {
+		detail := "the handler has been asked to stop, and an earlier call may yet commit; look the transaction up"
+		c.problem = pb.Problemf(pb.Code_CODE_OUTCOME_UNKNOWN, "%s", detail)
+	} else if c.isBarred {
 		detail := "the handler has been asked to stop, so it can no longer complete its job; let it return"
 		c.problem = pb.Problemf(pb.Code_CODE_ATTEMPT_SUPERSEDED, "%s", detail)
 	}
@@ -58,6 +61,10 @@ func (c *call) send(ctx context.Context) {
 func finish[T any](ctx context.Context, c *call, answerIn reader[T]) (result *T, failed *Error) {
 	if c.completes != nil {
 		defer func() { c.tellAttempt(any(result).(*Transaction), failed) }()
+	}
+	if c.isBarred {
+		c.leavePlaces()
+		return nil, failure(ctx, c.key, c.problem, false)
 	}
 	inDoubt := false
 	hasFreeRetry := true

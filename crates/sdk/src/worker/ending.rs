@@ -153,7 +153,10 @@ impl CompletingCall {
             return Ok(Self { attempt, is_local: false, waits_for_decision });
         };
         if completing.is_stopped && !completing.has_committed {
-            completing.error_meaning.get_or_insert(Kind::Error);
+            if matches!(completing.error_meaning.get_or_insert(Kind::Error), Kind::Unknown) {
+                let detail = "the handler has been asked to stop, and an earlier call may yet commit; look it up";
+                return Err(Problem::new(Code::OutcomeUnknown, detail));
+            }
             let detail = "the handler has been asked to stop, so it can no longer complete its job";
             return Err(Problem::new(Code::AttemptSuperseded, detail));
         }

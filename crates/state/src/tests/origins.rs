@@ -177,9 +177,9 @@ fn one_that_waits_for_a_silent_shard_leaves_its_slot_to_newer_jobs() {
     assert_eq!((log.job("pay"), log.job("new")), (Some(JobState::Waiting), Some(JobState::Running)));
 
     log.end(worker, 2, failure());
-    return_with(&mut log, "a", &[]);
-    log.wait(seconds(30));
     log.worker("second", &["q"], 2);
+    assert_eq!(log.job("pay"), Some(JobState::Waiting));
+    log.wait(seconds(30));
     assert_eq!(log.job("pay"), Some(JobState::Running));
 }
 

@@ -78,14 +78,16 @@ func (a *Attempt) IsBarred() (isBarred bool) {
 	return isBarred
 }
 
-// Sending comes before a call.
-func (a *Attempt) Sending(key string) {
+// Sending comes before a call. It reports whether an earlier one under that key may yet commit.
+func (a *Attempt) Sending(key string) (isRepeat bool) {
 	a.change(func() {
 		if a.undecided == nil {
 			a.undecided = map[string]int{}
 		}
+		isRepeat = a.undecided[key] > 0
 		a.undecided[key]++
 	})
+	return isRepeat
 }
 
 // Refused follows a call that has had no effect. That says nothing of others under its key.

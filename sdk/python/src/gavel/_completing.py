@@ -7,7 +7,7 @@ has begun one succeeds only by a commit.
 import threading
 import weakref
 
-from .errors import Error, Refused
+from .errors import Error, OutcomeUnknown, Refused
 from .model import Completion
 from .v1 import types_pb2 as pb
 
@@ -29,8 +29,11 @@ class Completing:
     def is_barred(self) -> bool:
         return self._stopped.is_set() and not self.has_committed
 
-    def send(self, key: str) -> Refused | None:
-        """Comes before a call. With a refusal, that must not be sent."""
+    def send(self, key: str) -> Error | None:
+        """Comes before a call. With an error, that must not be sent."""
+        if self.is_barred and key in self.undecided:
+            detail = "the handler has been asked to stop, and an earlier call may yet commit; look the transaction up"
+            return OutcomeUnknown("outcome_unknown", detail, key)
         if self.is_barred:
             detail = "the handler has been asked to stop, so it can no longer complete its job; let it return"
             return Refused("attempt_superseded", detail, key)

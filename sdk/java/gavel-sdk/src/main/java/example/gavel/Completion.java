@@ -26,7 +26,10 @@ final class Completion {
   }
 
   synchronized void checkOpen() {
-    if (isClosed) {
+    if (isClosed && (inDoubt > 0 || hasCommitted)) {
+      throw new OutcomeUnknownException("the attempt is over, and an earlier call may have completed its job; look the transaction up",
+          null, null);
+    } else if (isClosed) {
       throw new RefusedException("attempt_superseded", "nothing was committed, since the attempt has been asked to stop, or has ended",
           null, null);
     }
