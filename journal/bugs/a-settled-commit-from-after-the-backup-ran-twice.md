@@ -24,7 +24,9 @@ Before its shard has reported, nothing names the job. So after `--rerun-jobs`, n
 
 **A bug in this fix.** A tester found that putting off a job with a concurrency key, which had never started, left the key's counts wrong: a commit then stopped every replica, and an abort blocked the key for good. What a job is to its key is inferred from its phase and its attempts. Such a job is now given one free attempt, which the lost cluster did make. The tests had no job with a key, and now have. The simulator's referee also had to learn that a job can succeed with no result, which it allows only after such a verdict.
 
-**Another.** The refused attempt went on running, and its SDK sent the completion again without end. So a backlog of the backup's jobs kept every slot, and one silent shard stopped new jobs after all, which a second tester showed. The refusal now also snoozes the attempt for 30 s. The price is that its handler runs that often until the shard reports.
+**Another, which is open.** The refused attempt goes on running, and its SDK sends the completion again without end. So a backlog of the backup's jobs keeps every slot, and one silent shard stops new jobs after all, as a second tester showed. The fix stays, since a second effect is worse.
+
+We tried to snooze the attempt with the refusal ([the patch](../unmerged/snooze-a-job-that-waits-for-a-shard.patch)). A review found four faults in it: an at-most-once job ran again; the SDK's resend was aborted as stale, which spent the caller's key; another worker's token could snooze the attempt; and the handler ran on beside its next attempt. The next thing to try is to keep the backup's jobs from starting, in a queue that has had such a refusal.
 
 **Tests:** the last ones in `crates/state/src/tests/origins.rs`. The tester's script passes.
 
@@ -32,6 +34,6 @@ Before its shard has reported, nothing names the job. So after `--rerun-jobs`, n
 
 - A completion that every shard had applied leaves no doubt, so `--rerun-jobs` repeats it, as its documents say. That needs shards which remember recent outcomes.
 - A completion by branches has no prepare, and so no context.
-- A shard that joined after the backup is not waited for, nor is any for a retry by hand. Snoozing a retry would repeat an at-most-once handler, so the retry itself should be refused while a shard is silent.
+- A shard that joined after the backup is not waited for, nor is any for a retry by hand. The retry should be refused while a shard is silent.
 - The next job of its concurrency key can start before the shards have applied the settled commit.
 - A lying shard can now hold a job back, until its doubt is aborted.

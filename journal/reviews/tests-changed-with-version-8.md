@@ -26,6 +26,8 @@ Four of its rules were no longer the product's. Each exception is as narrow as t
 | it now allows | only if |
 | --- | --- |
 | a job to succeed with no result | a lost transaction that completes it was settled as committed |
-| a job to start before an earlier one of its key | a lost transaction shows that the earlier one had started |
+| a job to start before an earlier one of its key | a lost transaction shows that the earlier one had started. That one then counts against the key's limit |
 | an attempt to be free, though it was lost alone | a handler that had been asked to stop was still on that worker. It does not demand that it be free |
-| an attempt to be free, with no report | its completion was in that entry, while a shard had yet to report after a restore |
+| an attempt of the lost cluster not to count | it began after the backup. That used to be inferred from the next attempt's number |
+
+A review checked the first three. It found the second too loose, and the limit was added. It found the first a little loose, since it goes by the verdict's key and not its origin. Nobody else has checked the fourth.

@@ -90,6 +90,8 @@ struct Completing {
     /// What an ordinary error from the handler means, given its latest try, if it has made one.
     error_meaning: Option<Kind>,
     calls_under_way: u32,
+    /// The calls that have been neither refused nor answered with a decision.
+    calls_in_doubt: u32,
     has_committed: bool,
     /// It may have left its work half done, so no completion is sent.
     is_stopped: bool,
@@ -153,7 +155,8 @@ impl CompletingCall {
             return Ok(Self { attempt, is_local: false, waits_for_decision });
         };
         if completing.is_stopped && !completing.has_committed {
-            if matches!(completing.error_meaning.get_or_insert(Kind::Error), Kind::Unknown) {
+            completing.error_meaning.get_or_insert(Kind::Error);
+            if completing.calls_in_doubt > 0 {
                 let detail = "the handler has been asked to stop, and an earlier call may yet commit; look it up";
                 return Err(Problem::new(Code::OutcomeUnknown, detail));
             }
@@ -161,6 +164,7 @@ impl CompletingCall {
             return Err(Problem::new(Code::AttemptSuperseded, detail));
         }
         completing.calls_under_way += 1;
+        completing.calls_in_doubt += 1;
         completing.error_meaning = Some(Kind::Unknown);
         Ok(Self { attempt, is_local: true, waits_for_decision })
     }
@@ -180,6 +184,9 @@ impl CompletingCall {
         };
         running().entry(self.attempt).and_modify(|completing| {
             completing.error_meaning = Some(kind);
+            if !matches!(kind, Kind::Unknown) {
+                completing.calls_in_doubt = completing.calls_in_doubt.saturating_sub(1);
+            }
             completing.has_committed |= answer.is_ok_and(|it| it.state() == TransactionState::Committed);
         });
     }

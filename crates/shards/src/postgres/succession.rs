@@ -31,26 +31,31 @@ impl Succession {
 
     /// Fails if the URL leads to a server that takes writes on a later timeline, as a promoted standby does. That may be
     /// at the same address, if a proxy has been pointed elsewhere and has left the old connections open.
-    pub async fn check(&self) -> Result<(), Error> {
-        let Some(ours) = &self.timeline else { return Ok(()) };
-        loop {
-            let mut full = None;
-            for address in address::resolve(&self.settings.server).await {
-                match Backend::connect(&address, &self.settings).await {
-                    Ok(other) if timeline(&other, &self.settings).await.is_some_and(|theirs| theirs > *ours) => {
-                        return Err(Error::Superseded { old: self.address.to_string(), new: address.to_string() });
-                    }
-                    Err(Error::Postgres(error)) if error.code() == Some(&SqlState::TOO_MANY_CONNECTIONS) => {
-                        full = Some(address);
-                    }
-                    _ => {}
+    /// Otherwise it returns any server that was too full to be asked.
+    pub async fn look(&self) -> Result<Option<Address>, Error> {
+        let Some(ours) = &self.timeline else { return Ok(None) };
+        let mut full = None;
+        for address in address::resolve(&self.settings.server).await {
+            match Backend::connect(&address, &self.settings).await {
+                Ok(other) if timeline(&other, &self.settings).await.is_some_and(|theirs| theirs > *ours) => {
+                    return Err(Error::Superseded { old: self.address.to_string(), new: address.to_string() });
                 }
+                Err(Error::Postgres(error)) if error.code() == Some(&SqlState::TOO_MANY_CONNECTIONS) => {
+                    full = Some(address);
+                }
+                _ => {}
             }
-            // A new primary is often full, as every application reconnects.
-            let Some(address) = full else { return Ok(()) };
+        }
+        Ok(full)
+    }
+
+    /// Looks until no server is full, as a new primary often is while every application reconnects.
+    pub async fn check(&self) -> Result<(), Error> {
+        while let Some(address) = self.look().await? {
             tracing::warn!(%address, "waiting to ask a server that has no connections left whether it is the primary");
             sleep(ASK_AGAIN_AFTER).await;
         }
+        Ok(())
     }
 }
 

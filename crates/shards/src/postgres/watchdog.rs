@@ -61,7 +61,7 @@ impl<'a> Watchdog<'a> {
                 // It is alive, if only to say that it has too many connections.
                 Ok(Err(refusal)) => tracing::warn!("waiting for PostgreSQL at {address}, which says: {refusal}"),
             }
-            if let Err(superseded) = self.succession.check().await {
+            if let Err(superseded) = self.succession.look().await {
                 return superseded;
             }
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gavel_core::{
-    JobState, KeyId, Kind, Name, Retries, Sequence, SessionId, Status, Token,
+    Index, JobState, KeyId, Kind, Name, Retries, Sequence, SessionId, Status, Token,
     state::{Command, Directive, Effect, Ending, State},
 };
 
@@ -35,14 +35,15 @@ pub(super) struct AttemptReferee {
     reinstatements: u64,
     /// The dispatches that are over, and whose handlers have yet to stop.
     stopping: BTreeSet<(SessionId, Sequence)>,
-    /// Whether some shard had yet to say what it holds since a restore, after the last batch.
-    is_shard_silent: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Attempt {
     token: Token,
     worker: SessionId,
+    began: Index,
+    /// It began after a backup that has been restored.
+    is_taken_back: bool,
     end: End,
 }
 
@@ -98,6 +99,9 @@ impl AttemptReferee {
 
     /// A restored cluster cannot know how an attempt that was running in the backup ended, so it counts.
     pub(super) fn note_restore(&mut self, backup: &State) {
+        for attempt in self.jobs.values_mut().flat_map(BTreeMap::values_mut) {
+            attempt.is_taken_back |= attempt.began > backup.applied();
+        }
         for job in Vec::from_iter(self.jobs.keys().copied()) {
             if let Some(Status::Job(status)) = backup.status(job)
                 && status.state == JobState::Running
@@ -157,9 +161,6 @@ impl AttemptReferee {
 impl Referee {
     pub(super) fn check_attempts(&mut self, AppliedBatch { batch, applied, .. }: &AppliedBatch) {
         let (mut reported, mut by_token) = (BTreeMap::new(), BTreeMap::new());
-        let mut completing = BTreeSet::new();
-        let was_shard_silent = self.attempts.is_shard_silent;
-        self.attempts.is_shard_silent = self.log.model.shards_owing_inventories().next().is_some();
         for command in commands(batch) {
             match command {
                 Command::WorkerReport(session, report) => {
@@ -171,12 +172,11 @@ impl Referee {
                     }
                 }
                 Command::Begin(transaction, _) | Command::BeginFor(transaction, ..) => {
-                    completing.extend(transaction.spec.completes.map(|completion| completion.token));
+                    self.attempts.pinned.extend(transaction.spec.completes.map(|completion| completion.token));
                 }
                 _ => {}
             }
         }
-        self.attempts.pinned.extend(&completing);
 
         if batch.directives.iter().any(|directive| matches!(directive, Directive::ExpireWorker(_))) {
             self.attempts.note_expiry();
@@ -221,15 +221,6 @@ impl Referee {
                             && self.attempts.lapsed.contains_key(&session) =>
                         {
                             self.attempts.lapsed[&session]
-                        }
-                        // Its completion has been refused, until every shard has said what it holds.
-                        None if matches!(effect, Effect::Settle(..))
-                            && was_shard_silent
-                            && attempt.is_some_and(|(job, nth)| {
-                                self.attempts.token(job, nth).is_some_and(|token| completing.contains(&token))
-                            }) =>
-                        {
-                            End::Declined
                         }
                         None if self.attempts.polling.contains_key(&session) => {
                             self.attempts.end_of_take(attempt.expect("a poller outlasts its attempts"), effect)
@@ -303,9 +294,12 @@ impl Referee {
         self.attempts.timed.extend(dispatch.timeout.map(|_| dispatch.token));
         self.attempts.by_token.insert(dispatch.token, (job, dispatch.attempt));
         let attempts = self.attempts.jobs.entry(job).or_default();
-        // A restore takes later ones back.
-        attempts.retain(|&earlier, _| earlier < dispatch.attempt);
-        attempts.insert(dispatch.attempt, Attempt { token: dispatch.token, worker: session, end: End::Other });
+        attempts.retain(|&earlier, attempt| earlier < dispatch.attempt && !attempt.is_taken_back);
+        let began = self.log.model.applied();
+        attempts.insert(
+            dispatch.attempt,
+            Attempt { token: dispatch.token, worker: session, began, is_taken_back: false, end: End::Other },
+        );
 
         let spec = self.keys.by_origin[&Origin::of(&dispatch.payload)].job();
         let limit = if spec.at_most_once { 1 } else { spec.max_attempts.unwrap_or(10) as usize };

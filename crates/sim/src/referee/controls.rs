@@ -248,10 +248,14 @@ impl Referee {
             let mut holders = 0;
             for other in self.controls.jobs.values().filter(shares_key) {
                 let finished_at = self.log.finished.get(&other.submission.id).map(|record| record.finished_at);
-                let is_overtaken = other.is_ahead_of(job)
-                    && other.started.or(finished_at).is_none()
-                    && !self.was_started_in_a_lost_cluster(&other.submission.key);
-                assert!(!is_overtaken, "{key} must start in the order saved, after {}", other.submission.key);
+                let is_overtaken = other.is_ahead_of(job) && other.started.or(finished_at).is_none();
+                // One that waits for its verdict holds the key meanwhile.
+                holders += u32::from(is_overtaken);
+                assert!(
+                    !is_overtaken || self.was_started_in_a_lost_cluster(&other.submission.key),
+                    "{key} must start in the order saved, after {}",
+                    other.submission.key
+                );
                 let is_unapplied = other.completed_by.is_some_and(|(_, by)| self.log.model.open(by).is_some());
                 holders += u32::from((other.started.is_some() && finished_at.is_none()) || is_unapplied);
                 has_waited |= finished_at > Some(job.saved);

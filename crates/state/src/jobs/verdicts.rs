@@ -14,8 +14,6 @@ use crate::{Ending, State, collections::Slot, encoding::CompletionView};
 
 /// How long a job whose turn has come waits before it asks again for its verdict.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(5);
-/// The same for one that has run, and must wait for a shard's list. Longer, since its handler runs again each time.
-const RUN_AGAIN_AFTER: Duration = Duration::from_secs(30);
 
 /// Jobs go by their [first ids](Job::first_id).
 #[derive(Debug, Default)]
@@ -127,18 +125,13 @@ impl State {
                 return Ok(());
             }
             Some(Standing::InDoubt) => "a transaction that is in doubt may have completed this job".into(),
-            None => {
-                let silent = self.shards_owing_inventories().next().filter(|_| self.is_rerun(job.saved));
-                let Some(shard) = silent.cloned() else { return Ok(()) };
-                // A whole backlog may wait for this shard, and must not keep the workers' slots from newer jobs.
-                if released.is_none() && !self.jobs.is_pinned(slot) {
-                    self.end_attempt(slot, Ending::Snoozed(RUN_AGAIN_AFTER));
-                }
-                format!(
+            None => match self.shards_owing_inventories().next().filter(|_| self.is_rerun(job.saved)) {
+                Some(shard) => format!(
                     "this job is from before the restore, and shard {shard:?}, which has not said what it holds, may \
                      have a transaction that completed it"
-                )
-            }
+                ),
+                None => return Ok(()),
+            },
         };
         Err(Refusal::new(Code::ShardUnavailable, format!("{why}; see `gavel cluster doubts`")))
     }

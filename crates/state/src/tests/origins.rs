@@ -151,6 +151,7 @@ fn a_job_that_runs_again_before_its_shards_report_is_not_completed_twice() {
         let (mut log, to_a) = lose_a_completion(true);
         let worker = log.worker("w", &["q"], 1);
         let again = TransactionSpec { completes: completing("pay", log.dispatched()[0].token), ..across(&["c"]) };
+        assert_eq!(refused(log.begin("again", again.clone())), Code::ShardUnavailable);
         return_with(&mut log, "a", &[&to_a]);
         assert_eq!(refused(log.begin("again", again.clone())), Code::ShardUnavailable);
 
@@ -167,24 +168,7 @@ fn a_job_that_runs_again_before_its_shards_report_is_not_completed_twice() {
 }
 
 #[test]
-fn one_that_waits_for_a_silent_shard_leaves_its_slot_to_newer_jobs() {
-    let (mut log, _) = lose_a_completion(true);
-    let worker = log.worker("w", &["q"], 1);
-    let complete = |token| TransactionSpec { completes: completing("pay", token), ..across(&["c"]) };
-    let again = complete(log.dispatched()[0].token);
-    log.enqueue("new", job_in("q"));
-    assert_eq!(refused(log.begin("again", again)), Code::ShardUnavailable);
-    assert_eq!((log.job("pay"), log.job("new")), (Some(JobState::Waiting), Some(JobState::Running)));
-
-    log.end(worker, 2, failure());
-    log.worker("second", &["q"], 2);
-    assert_eq!(log.job("pay"), Some(JobState::Waiting));
-    log.wait(seconds(30));
-    assert_eq!(log.job("pay"), Some(JobState::Running));
-}
-
-#[test]
-fn a_worker_that_returns_after_its_lease_cannot_complete_it_twice() {
+fn nor_is_it_by_a_worker_that_returns_after_its_lease() {
     let (mut log, to_a) = lose_a_completion(true);
     let worker = log.worker("w", &["q"], 1);
     let again = TransactionSpec { completes: completing("pay", log.dispatched()[0].token), ..across(&["c"]) };
