@@ -17,5 +17,5 @@ An idle shard that takes branches and has synchronous standbys now saves a check
 
 A tester found both in the first fix.
 
-- **Vetting stopped the commit that would have led the adapter away.** The cluster asks the adapter about a token's first branch. On the old primary there is none, so nothing committed, no branch was ever missing, and the adapter stayed for good. Each fix was right alone. A denial now starts the search for a successor too, at most every 2 s. Test: `test_a_tokens_first_branch_leads_the_adapter_to_a_promoted_standby`.
+- **Vetting stopped the commit that would have led the adapter away.** The cluster asks the adapter about a token's first branch. On the old primary there is none, so nothing committed, no branch was ever missing, and the adapter stayed for good. Each fix was right alone. A denial now waits for a search for a successor. Our first try answered at once and then searched: the answer was saved on the old primary, so the adapter was quarantined on the new one. Test: `test_a_tokens_first_branch_leads_the_adapter_to_a_promoted_standby`.
 - **A successor at `max_connections` counted as none,** so a person was told to repeat committed work. The search now waits for such a server. The watchdog does not, since a review saw that it would then miss a primary that froze meanwhile. Only the tester's script shows it. A successor that is silent or restarting still counts as none.

@@ -63,6 +63,7 @@ enum Finished<R> {
     },
     /// The server was still the primary after these were found missing.
     Lost(Vec<Commit>),
+    Denied(Vec<(u64, Vote)>),
     HasStandbys(bool),
     Backoff(u64),
     PrepareBackoff(u64),
@@ -99,9 +100,9 @@ pub struct Tenure<'a, D: Database> {
     /// The branches that have been found missing since the last checkpoint began.
     absent: Vec<Commit>,
     is_seeking_successor: bool,
-    /// Since the last search for a successor, and when the next may begin for that reason.
-    has_denied_a_branch: bool,
-    seek_successor_at: Instant,
+    /// The answers that a branch is not prepared here, which wait for a search for a successor.
+    denials: Vec<(u64, Vote)>,
+    is_checking_denials: bool,
     /// Counted from the last checkpoint, or from the last look for standbys.
     prove_primary_at: Option<Instant>,
     suspects: &'a mut Suspects,
@@ -148,8 +149,8 @@ impl<'a, D: Database> Tenure<'a, D> {
             branches: None,
             absent: Vec::new(),
             is_seeking_successor: false,
-            has_denied_a_branch: false,
-            seek_successor_at: Instant::now(),
+            denials: Vec::new(),
+            is_checking_denials: false,
             prove_primary_at: None,
             suspects,
             lanes: Lanes::new(runners.len()),
@@ -184,7 +185,7 @@ impl<'a, D: Database> Tenure<'a, D> {
                 _ = looks.tick() => {
                     self.explain_slow_parts(trouble);
                     self.look_for_standbys();
-                    self.follow_up_denials();
+                    self.check_denials();
                 }
                 Some(()) = async { sleep_until(self.awaits_vote_until?.into()).await; Some(()) } => {}
             }
@@ -258,12 +259,12 @@ impl<'a, D: Database> Tenure<'a, D> {
         }
     }
 
-    /// A branch that is denied never commits, so no delivery would show that the applications have moved.
-    fn follow_up_denials(&mut self) {
-        if self.has_denied_a_branch && !self.is_seeking_successor && self.seek_successor_at <= Instant::now() {
-            (self.has_denied_a_branch, self.is_seeking_successor) = (false, true);
-            self.seek_successor_at = Instant::now() + PROVE_PRIMARY_EVERY;
-            self.look_for_successor(Vec::new());
+    /// A branch that is denied never commits, so no delivery would show that the applications have moved. And an answer
+    /// that is saved on a replaced primary is one that its successor lacks.
+    fn check_denials(&mut self) {
+        if !self.denials.is_empty() && !mem::replace(&mut self.is_checking_denials, true) {
+            let (database, denials) = (self.database.clone(), mem::take(&mut self.denials));
+            self.running.spawn(async move { database.check_not_replaced().await.map(|()| Finished::Denied(denials)) });
         }
     }
 
@@ -325,10 +326,8 @@ impl<'a, D: Database> Tenure<'a, D> {
         match event {
             Event::Committed(commits) => commits.iter().for_each(|commit| self.book.acknowledge_branch(commit)),
             Event::Missing(commit) => self.absent.push(commit),
-            Event::Answered { part, vote, is_absent } => {
-                self.has_denied_a_branch |= is_absent;
-                self.book.voted(part, vote, None);
-            }
+            Event::Answered { part, vote, is_absent: true } => self.denials.push((part, vote)),
+            Event::Answered { part, vote, .. } => self.book.voted(part, vote, None),
         }
     }
 
@@ -435,6 +434,10 @@ impl<'a, D: Database> Tenure<'a, D> {
             }
             Finished::Backoff(part) => self.book.settle_again(part),
             Finished::PrepareBackoff(part) => self.book.try_again(part),
+            Finished::Denied(denials) => {
+                self.is_checking_denials = false;
+                denials.into_iter().for_each(|(part, vote)| self.book.voted(part, vote, None));
+            }
             Finished::Lost(lost) => self.note_losses(&lost),
             Finished::HasStandbys(has_standbys) => {
                 self.must_save |= has_standbys;
