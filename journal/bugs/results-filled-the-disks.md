@@ -11,4 +11,4 @@
 
 **Test:** `neither_new_work_nor_new_attempts_take_the_room_of_results_that_are_awaited`. With the tester's scripts, new work was refused with 461 and 748 MiB free, and no replica stopped.
 
-**Cost.** Nothing changes up to 512 attempts. At 20,000 the reserve is 2.5 GiB, which a disk of 50 GiB had anyway. On disks that are full enough to limit attempts, a dead worker keeps its room for 2 minutes, and a tester found that this can stop every queue. That is a known issue: a stall is better than a cluster that stays down.
+**Cost.** Nothing changes up to 512 attempts. At 20,000 the reserve is 2.5 GiB, which a disk of 50 GiB had anyway. On disks that are full enough to limit attempts, new work is refused at that limit, and a dead worker keeps its room for 2 minutes, and a tester found that this can stop every queue. That is a known issue: a stall is better than a cluster that stays down.

@@ -15,6 +15,7 @@ A rolling upgrade is from 0.4.0 only, so replicas and gateways of 0.3.0 are refu
 | `a_key_that_two_lost_histories…` | pinned to version 7. `origins.rs` holds version 8's rule |
 | `test_released_sdks.py`, `standby_outlives_every_replica`, the two `new_command_cannot…` | they use 0.4.0. **Nothing now runs 0.3.0's SDKs, or a roll at cluster version 6.** A tester did that roll by hand |
 | `reboots_beside_a_dead_replica_under_load`, Helm's upgrade | their witnesses are on a second device, since one on the data's disk no longer lasts |
+| `job_held_back_by_disks_blames_workers` | its job is saved before the disk fills, and its worker joins afterwards. A disk whose room is all promised to results now refuses the job. The assertions are the same |
 | the planted bug in cancellation | moved into the table of attempts |
 
 A review called the majority's test less strict, since it no longer shows that a majority counts by itself after an upgrade with everything stopped. It saw that by hand.

@@ -14,12 +14,13 @@ CORES, SECONDS = 1, 8
 def test():
     cluster = Cluster(1, disk_mib=180)
     (node,) = cluster.replicas
-    cluster.echo_worker("other")
-    node.save("first", queue="other", wait="finished")
+    # Now, since no work is taken once all the room is promised to results.
+    node.save("second", queue="other")
     save_in_order(node, "backlog", [{"queue": "default", "payload": 0}] * 1600)
     while take(node):
         pass
-    node.save("second", queue="other")
+    cluster.echo_worker("other")
+    until("its worker", lambda: any(it["queues"] == ["other"] for it in node.read("/v1/workers")["workers"]))
     time.sleep(2)
     job = node.job("second")
     need(job["state"] == "waiting", "the disk did not hold the job back")
