@@ -383,6 +383,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [A transaction named the shard that had taken a forgotten one's place](bugs/a-forgotten-shards-name.md)
 - [A reverted machine was not held to its last vote or acknowledgement](bugs/a-forgotten-vote-went-unnoticed.md)
 - [A forked child that left its Python handler went on as the worker](bugs/a-forked-child-goes-on-as-the-worker.md)
+- [A test's forked child used its parent's gRPC connection](bugs/a-forked-child-used-its-parents-grpc-connection.md)
 - [A full cluster stayed shut after its keys had expired](bugs/a-full-cluster-stayed-shut.md)
 - [A gateway kept returning to a home that could not forward](bugs/a-gateway-returned-to-a-bad-home.md)
 - [A gateway that only greeted held a caller](bugs/a-gateway-that-only-greets-held-a-caller.md)
@@ -666,6 +667,7 @@ Each with its cause, fix and test. The open ones are the [known issues](../docs/
 - [In Go and Python, a `Finish` that reaches another cluster fails its job for good](bugs/misdirected-finish-fails-the-job-for-good.md)
 - [A relay that reaches another cluster can mark sound rows as `refused`](bugs/misdirected-relay-refuses-sound-rows.md)
 - [`gavel token revoke` reported success for a mistyped id](bugs/mistyped-token-is-called-revoked.md)
+- [The tests' MySQL sometimes did not start after a kill](bugs/mysql-did-not-start-after-a-kill.md)
 - [MySQL was accepted under settings that forget a prepare](bugs/mysql-settings-that-forget-a-prepare.md)
 - [The new command could not back up a replica of 0.2.0](bugs/new-command-could-not-back-up-the-last-release.md)
 - [In a closed cluster, a new job overtakes an overdue one with its concurrency key](bugs/new-job-overtakes-a-held-job.md)

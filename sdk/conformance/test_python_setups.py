@@ -15,7 +15,9 @@ OTHER_GRPC = """
 import asyncio, grpc, os
 def check_health(make_channel):
     global channel
-    channel = make_channel(os.environ["GAVEL_ENDPOINTS"].split(",")[0], [("grpc.enable_http_proxy", 0)])
+    # With gRPC's shared pool, a child's first call may go out on the parent's connection, which gRPC is closing.
+    options = [("grpc.enable_http_proxy", 0), ("grpc.use_local_subchannel_pool", 1)]
+    channel = make_channel(os.environ["GAVEL_ENDPOINTS"].split(",")[0], options)
     return channel.unary_unary("/grpc.health.v1.Health/Check")(b"", timeout=10)
 def blocking(): check_health(grpc.insecure_channel)
 async def call(): await check_health(grpc.aio.insecure_channel)

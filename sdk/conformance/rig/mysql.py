@@ -16,7 +16,8 @@ from .waiting import until
 
 _SETTINGS = [
     *("--bind-address=127.0.0.1", "--mysqlx=0", "--socket=socket", "--performance-schema=off"),
-    *("--innodb-redo-log-capacity=8M", "--innodb-doublewrite=off", "--innodb-use-native-aio=off"),
+    *("--innodb-redo-log-capacity=8M", "--innodb-use-native-aio=off"),
+    "--innodb-doublewrite=on",  # Even a kill can tear a page, and the server then never starts.
     *("--gtid-mode=off", "--enforce-gtid-consistency=off"),  # With them, the server itself refuses MyISAM.
 ]
 SEMISYNC = "--plugin-load=semisync_source.so;semisync_replica.so"
@@ -106,12 +107,19 @@ class Mysql:
         (self._home / data / "socket.lock").unlink(missing_ok=True)
         server = subprocess.Popen(argv, stdout=self._log, stderr=self._log)
 
+        refusal = None
+
         def answers() -> bool:
+            nonlocal refusal
             assert server.poll() is None, (self._home / "log").read_text()
             try:
                 return bool(self.sql("SELECT 1", port=port))
-            except pymysql.OperationalError:
+            except pymysql.OperationalError as error:
+                refusal = error
                 return False
 
-        until("MySQL takes connections", answers)
+        try:
+            until("MySQL takes connections", answers)
+        except AssertionError as error:
+            raise AssertionError(f"{error}: {refusal}\n{(self._home / 'log').read_text()[-4000:]}") from None
         return server
